@@ -48,6 +48,9 @@ func (p *push) admit(ctx context.Context) (*chunk, error) {
 	if err := p.body.readAhead(); err != nil {
 		return nil, unreadable(err)
 	}
+	if err := p.awaitBacklog(ctx); err != nil {
+		return nil, err
+	}
 	if p.body.isWhole() && !p.old.large() {
 		first, err := p.admitSmall(ctx)
 		if !errors.Is(err, errLarge) {

@@ -35,7 +35,7 @@ const (
 	longestTurn = 100 * time.Millisecond
 	// A chunk of a large push is as much work as pushesPerChunk usual ones.
 	pushesPerChunk = 4
-	// leastRate pushes a second begin whatever the shards' backlog. So a person's push waits little behind an import,
+	// leastRate pushes a second begin whatever the shards' backlog, though bulk then waits again. So a person's push waits little behind an import,
 	// and the gateway soon hears of a higher rate. It goes by firstRate until it has heard any.
 	leastRate, firstRate = 10, 1000
 	// A line that the shards have held up is a flood's if it hasn't gone floodAfter later.
@@ -49,6 +49,7 @@ const (
 //     and what waits costs no work. A few pushes for each core have a turn at once, from there until they are parsed.
 //     They begin no faster than the catalog says that shards can index them, nor than the searches' queue allows.
 //  3. Its first megabyte arrives as it was sent, in spare memory or else on disk. So a slow client holds nothing that another waits for.
+//     If it is bulk, it then waits for the shards' backlog: see bulkLine.
 //  4. If that was all of it, it is small. It takes its memory from a pool that never waits for a client, or for a large push.
 //  5. Otherwise it waits for the pool of large pushes, holding nothing. It then streams, and gives most of its memory back whenever its client is slow.
 //     A line that is too long for that memory arrives on disk first.
@@ -61,6 +62,7 @@ type budget struct {
 	line                         *pool
 	awaitSearches                func(context.Context) error
 	starts                       *rate.Limiter
+	bulk                         *bulkLine
 	turns                        chan struct{}
 	ahead                        aheadFile
 	arriving, small, large, disk *pool
@@ -77,7 +79,7 @@ func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *bud
 		places: places{byToken: map[string]int{}, byOwner: map[[2]string]int{}},
 		line:   newPool(1), turns: make(chan struct{}, min(mostTurns, turnsPerCore*runtime.GOMAXPROCS(0))),
 		arriving: newPool(arrivingMemory), small: newPool(smallMemory), large: newPool(largeMemory), disk: newPool(spoolBytes),
-		guests: newPool(guestMemory), cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
+		bulk: newBulkLine(), guests: newPool(guestMemory), cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
 	}
 }
 
@@ -165,6 +167,7 @@ func (b *budget) followRate(state *wire.GetRepoResponse) {
 	}
 	b.starts.SetLimit(rate.Limit(limit))
 	b.starts.SetBurst(int(limit))
+	b.bulk.follow(state, b.isFlooded())
 }
 
 // reserve waits, for as long as a push may, for more of a pool that other things of this kind are using.

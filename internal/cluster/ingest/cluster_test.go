@@ -61,6 +61,7 @@ type cluster struct {
 	damaged      bool
 	pushRate     float32
 	floodRate    float32
+	bulkRate     *float32
 	pendingBytes uint64
 	marker       *wire.StoreMarker
 }
@@ -107,7 +108,8 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
 	now.OthersPendingBytes, now.Format = c.othersPendingBytes, release.Format
 	now.PushRate, now.FloodRate, now.Damaged, now.StoreMarker = c.pushRate, cmp.Or(c.floodRate, c.pushRate), c.damaged, c.marker
-	now.Spread = c.spread
+	now.Spread, now.BulkRate = c.spread, c.bulkRate
+	now.OwnerHasMuch = strings.HasPrefix(req.GetName(), "importer/")
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
 		if c.damaged {

@@ -136,7 +136,7 @@ type unpacedCatalog struct{ *catalogclient.Client }
 func (c unpacedCatalog) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
 	now, err := c.Client.GetRepo(ctx, req)
 	if err == nil {
-		now.PushRate, now.FloodRate = 1e6, 1e6
+		now.PushRate, now.FloodRate, now.BulkRate = 1e6, 1e6, nil
 	}
 	return now, err
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -128,23 +129,28 @@ func (f askedFeeder) ReadSlice(ctx context.Context, req *wire.SliceRequest, _ ..
 	return nil, ctx.Err()
 }
 
+func replicaFedBy(t *testing.T, feeder wire.FeederClient) *replica {
+	n := New(Config{Dir: t.TempDir()})
+	t.Cleanup(n.workers.Close)
+	n.feeders = newFeeders(func(string) wire.FeederClient { return feeder })
+	n.feeders.settle([]string{"own"})
+	f := newFeed(n, access.NewCache("", access.NewTable()), 0)
+	h := newHost(t.Context(), f, "cluster", 0)
+	engine, err := shard.Open(h.dir, f.table)
+	require.NoError(t, err)
+	r := replicaOf(t, h, engine, 0)
+	t.Cleanup(func() {
+		r.life.tasks.Wait()
+		engine.Close()
+	})
+	return r
+}
+
 func TestOnlyTheReadsOfPushesThatWerePublishedWithoutAReplicaYield(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		feeder := askedFeeder{asked: make(chan *wire.SliceRequest, 2)}
-		n := New(Config{Dir: t.TempDir()})
-		defer n.workers.Close()
-		n.feeders = newFeeders(func(string) wire.FeederClient { return feeder })
-		n.feeders.settle([]string{"own"})
-		f := newFeed(n, access.NewCache("", access.NewTable()), 0)
-		ctx, cancel := context.WithCancel(t.Context())
-		h := newHost(ctx, f, "cluster", 0)
-		engine, err := shard.Open(h.dir, f.table)
-		require.NoError(t, err)
-		defer engine.Close()
-		r := replicaOf(t, h, engine, 0)
-		defer r.life.tasks.Wait()
-		defer cancel()
-
+		r := replicaFedBy(t, feeder)
+		n := r.feed
 		require.True(t, n.smallLane.TryAcquire(smallStages), "the reads begin once both entries have come")
 		pushes := []*wire.Push{{Seq: 1, Bundles: []*wire.BundleRef{{Object: "published"}}}, {Seq: 2, Bundles: []*wire.BundleRef{{Object: "pending"}}}}
 		r.receive(update{&wire.Update{Epoch: 1, Accepted: pushes}, []*roaring.Bitmap{roaring.BitmapOf(0), roaring.BitmapOf(0)}})
@@ -154,5 +160,26 @@ func TestOnlyTheReadsOfPushesThatWerePublishedWithoutAReplicaYield(t *testing.T)
 			req := <-feeder.asked
 			require.Equal(t, req.Bundle.Object == "published", req.Replays, req.Bundle.Object)
 		}
+	})
+}
+
+func TestAUsualPushDoesNotWaitBehindAnImportsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const imported = 3 * smallStages
+		feeder := askedFeeder{asked: make(chan *wire.SliceRequest, imported+1)}
+		r := replicaFedBy(t, feeder)
+		for seq := range uint64(imported + 1) {
+			push := &wire.Push{Seq: 1 + seq, Bytes: 400 << 10, Bundles: []*wire.BundleRef{{Object: fmt.Sprint("imported-", seq)}}}
+			if seq == imported {
+				push.Bytes, push.Bundles[0].Object = 1000, "usual"
+			}
+			r.receive(update{&wire.Update{Epoch: 1 + seq, Accepted: []*wire.Push{push}}, []*roaring.Bitmap{roaring.BitmapOf(0)}})
+			synctest.Wait()
+		}
+		var fetched []string
+		for range len(feeder.asked) {
+			fetched = append(fetched, (<-feeder.asked).Bundle.Object)
+		}
+		require.Contains(t, fetched, "usual")
 	})
 }

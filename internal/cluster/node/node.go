@@ -80,7 +80,7 @@ type Node struct {
 	// workers stage, apply and merge for all replicas.
 	workers *workers.Pool
 	// Small pushes have a lane of their own, so they never queue behind a large one.
-	smallLane, largeLane, merges, restores *semaphore.Weighted
+	smallLane, bulkLane, largeLane, merges, restores *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
 	uploading *semaphore.Weighted
 	// copying paces the bytes of all the copies that it sends to twins.
@@ -116,7 +116,7 @@ func New(config Config) *Node {
 	sched.Process.SetCores(cores)
 	n := &Node{
 		Config: config, readers: newReaderCache(), account: newAccount(config.Dir),
-		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
+		smallLane: semaphore.NewWeighted(smallStages), bulkLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
 		merges: semaphore.NewWeighted(int64(max(leastMerges, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })

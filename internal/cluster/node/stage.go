@@ -21,6 +21,8 @@ import (
 const (
 	// smallPush is above the 99th percentile of pushes.
 	smallPush = 2 << 20
+	// Small pushes of over usualPush have a lane of their own, so that a person's push doesn't wait behind an import's backlog.
+	usualPush = 128 << 10
 	// largeWorkers is how many slices of one large push wait in the lane, so that several take turns.
 	largeWorkers = 3
 	// largeBytes bounds the large pushes' slices that a process stages at once. It holds one of the largest
@@ -75,22 +77,29 @@ func (s share) weight(cores float64) int64 {
 	return int64(min(largeBytes, max(bytes, largeBytes/uint64(max(4, cores)))))
 }
 
-// stage starts staging pushes. Small ones that share a bundle share its fetch. The caller holds mu.
+// stage starts staging pushes. Small ones that share a bundle and a lane share its fetch. The caller holds mu.
 func (r *replica) stage(pushes []*wire.Push, acceptedBy uint64) {
 	if len(pushes) == 0 {
 		return
 	}
 	received := time.Now()
 	aging := sched.WithUrgency(r.life.ctx, func() float64 { return float64(time.Since(received)-calmAge) / float64(urgentAge-calmAge) })
-	small := map[string][]share{}
+	type bundleInLane struct {
+		object string
+		lane   *semaphore.Weighted
+	}
+	small := map[bundleInLane][]share{}
 	for _, push := range pushes {
 		s := &staging{push: push, slice: r.host.sliceOf(push), acceptedBy: acceptedBy, mayBeOnDisk: r.position.received.Load() <= r.position.firstHead, done: make(chan struct{})}
 		s.ctx, s.cancel = context.WithCancel(aging)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
 		if len(push.Bundles) == 1 && push.Bytes < smallPush {
-			ref := push.Bundles[0]
-			small[ref.Object] = append(small[ref.Object], share{s, ref})
+			key := bundleInLane{push.Bundles[0].Object, r.feed.smallLane}
+			if push.Bytes > usualPush {
+				key.lane = r.feed.bulkLane
+			}
+			small[key] = append(small[key], share{s, push.Bundles[0]})
 			continue
 		}
 		var next atomic.Int32
@@ -102,8 +111,8 @@ func (r *replica) stage(pushes []*wire.Push, acceptedBy uint64) {
 			})
 		}
 	}
-	for _, shares := range small {
-		r.life.start(func() { r.stageBundle(r.life.ctx, r.feed.smallLane, 1, firstFetch, shares...) })
+	for key, shares := range small {
+		r.life.start(func() { r.stageBundle(r.life.ctx, key.lane, 1, firstFetch, shares...) })
 	}
 }
 
@@ -168,7 +177,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			}
 			defer release()
 		}
-		return r.stageSlice(slice, shares, lane == r.feed.smallLane)
+		return r.stageSlice(slice, shares, lane != r.feed.largeLane)
 	}
 	staged := r.life.retry(ctx, "stage", func() error {
 		err := attempt()

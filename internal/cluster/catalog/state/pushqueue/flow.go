@@ -21,6 +21,8 @@ const (
 	spareWorkPerShard = 256 << 10
 	// A push that has been pending for stuckAfter waits for one shard that is in trouble, or is huge. Holding others back wouldn't help it.
 	stuckAfter = 10 * time.Second
+	// LittleWork is what an owner may have pending, and still send small pushes whatever the backlog.
+	LittleWork = spareWork / 4
 	// In a flood the window is floodWindow more than the shortest lag of the last lagMemory, which keeps a third of a
 	// second's work waiting.
 	floodWindow, lagMemory = 1300 * time.Millisecond, 30 * time.Second
@@ -45,6 +47,10 @@ const (
 // anyway, and the backlog only delays the pushes that skip the queue. So that gateway uses a lower rate, whose backlog
 // is just enough to keep the shards at work.
 //
+// Neither rate bounds the backlog by itself. Gateways never go below a floor, and a push that has waited long no longer
+// counts. So a third rate is for bulk: the pushes that aren't small, or whose owner has much pending. It has no floor, and
+// counts old pushes too, but for the large ones, which have a bound of their own.
+//
 // Nothing here is stored. A catalog that starts has a rate within seconds.
 type flow struct {
 	// settled holds the pushes of the last flowWindow, oldest first.
@@ -59,18 +65,19 @@ type flow struct {
 type lagOfSecond struct{ second, totalUs, pushes uint64 }
 
 // Rates are how many pushes a second a gateway may begin.
-type Rates struct{ Usual, InFlood float64 }
+type Rates struct{ Usual, InFlood, Bulk float64 }
 
 // settledPush has the log's age as a push was settled, and flow.work just before.
 type settledPush struct{ ageUs, workBefore uint64 }
 
-func workOf(push *Pending) uint64 {
+// WorkOf returns what a push adds to the backlog.
+func WorkOf(push *Pending) uint64 {
 	return min(mostWork, push.Push.Bytes+sliceWork*uint64(len(push.Shards)))
 }
 
 func (f *flow) noteSettled(push *Pending, ageUs uint64) {
 	f.settled = append(f.settled, settledPush{ageUs, f.work})
-	f.work += workOf(push)
+	f.work += WorkOf(push)
 	if len(push.Shards) == 0 {
 		return
 	}
@@ -100,13 +107,16 @@ func (f *flow) rates(pending []*Pending, shards int, ageUs uint64) Rates {
 		return f.settled[first:]
 	}
 	f.settled = settledWithin(flowWindow)
-	var backlog uint64
+	var backlog, stuck, stuckPushes uint64
 	pushes, busyFor := len(f.settled), shortestSpan
 	for _, push := range pending {
 		if waited := since(push.AcceptedAgeUs); waited < stuckAfter {
-			backlog += workOf(push)
+			backlog += WorkOf(push)
 			pushes++
 			busyFor = max(busyFor, waited)
+		} else if push.Push.Bytes < mostWork {
+			stuck += WorkOf(push)
+			stuckPushes++
 		}
 	}
 	inWindow := f.workSince(f.settled)
@@ -115,8 +125,11 @@ func (f *flow) rates(pending []*Pending, shards int, ageUs uint64) Rates {
 	rateUnder := func(bound float64) float64 { return max(0, bound-float64(backlog)) / usualWork }
 	wideSpare := float64(shards * spareWorkPerShard)
 	shortWindow := min(flowWindow, floodWindow+f.shortestLag(ageUs)+time.Duration(shards)*windowPerShard)
+	bound := speed*flowWindow.Seconds() + max(spareWork, wideSpare)
+	bulkWork := max(usualWork, float64(stuck)/float64(max(1, stuckPushes)))
 	return Rates{
-		Usual:   rateUnder(speed*flowWindow.Seconds() + max(spareWork, wideSpare)),
+		Usual:   rateUnder(bound),
+		Bulk:    rateUnder(bound-float64(stuck)) * usualWork / bulkWork,
 		InFlood: rateUnder(max(spareWork, speed*shortWindow.Seconds()+wideSpare)),
 	}
 }

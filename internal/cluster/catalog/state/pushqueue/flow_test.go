@@ -115,3 +115,25 @@ func TestPushesThatShardsKeepUpWithAreNotHeldBack(t *testing.T) {
 		require.Less(t, longestInLine(lag), 250*time.Millisecond, name)
 	}
 }
+
+// On such shards, even the spare work waits for longer than stuckAfter.
+func TestBulkHasABoundedBacklogOnVerySlowShards(t *testing.T) {
+	const capacity, seconds = 5, 30
+	var f flow
+	var pending []*Pending
+	for second := range uint64(10 * seconds) {
+		ageUs := second * 1e6
+		for range int(f.rates(pending, 16, ageUs).Bulk) {
+			pending = append(pending, &Pending{PushRow: &wire.PushRow{Push: &wire.Push{Bytes: 200 << 10}, AcceptedAgeUs: ageUs}, Shards: make([]uint32, 5)})
+		}
+		if second < seconds {
+			pending = pending[:min(len(pending), 100)] // Nothing tells yet how large a push is.
+		}
+		require.GreaterOrEqual(t, len(pending), capacity, "the shards lack work")
+		require.Less(t, len(pending), seconds*capacity)
+		for _, push := range pending[:capacity] {
+			f.noteSettled(push, ageUs)
+		}
+		pending = pending[capacity:]
+	}
+}

@@ -21,9 +21,9 @@ type Memo struct {
 	waiting atomic.Pointer[waitingList]
 	// names maps a repoAt to its name.
 	names sync.Map
-	// pendingBytes is by owner. addingUp fills it.
-	pendingBytes map[uint32]uint64
-	addingUp     sync.Once
+	// backlogs is by owner. addingUp fills it.
+	backlogs map[uint32]ownersBacklog
+	addingUp sync.Once
 }
 
 type waitingList struct {

@@ -15,15 +15,33 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// pendingBytesOf adds up the backlog once for each epoch, since every push of an import asks, and thousands are pending.
-func (v *Sources) pendingBytesOf(owner uint32) uint64 {
+// ownersBacklog is what one owner has pending.
+type ownersBacklog struct{ bytes, work uint64 }
+
+// backlogOf adds up the backlog once for each epoch, since every push of an import asks, and thousands are pending.
+func (v *Sources) backlogOf(owner uint32) ownersBacklog {
 	v.Memo.addingUp.Do(func() {
-		v.Memo.pendingBytes = map[uint32]uint64{}
+		v.Memo.backlogs = map[uint32]ownersBacklog{}
 		for _, push := range v.Backlog.InOrder {
-			v.Memo.pendingBytes[v.Table.Owner(v.Table.Word(push.Push.Repo, rows.Now))] += push.Push.Bytes
+			owner := v.Table.Owner(v.Table.Word(push.Push.Repo, rows.Now))
+			sum := v.Memo.backlogs[owner]
+			v.Memo.backlogs[owner] = ownersBacklog{sum.bytes + push.Push.Bytes, sum.work + pushqueue.WorkOf(push)}
 		}
 	})
-	return v.Memo.pendingBytes[owner]
+	return v.Memo.backlogs[owner]
+}
+
+// addBacklog tells a gateway how much is pending, and how much of that is of a name's owner.
+func (v *Sources) addBacklog(name string, resp *wire.GetRepoResponse) {
+	resp.PendingBytes = v.Backlog.Bytes - v.Backlog.Largest
+	if len(v.Backlog.InOrder) == 0 {
+		return
+	}
+	own := v.backlogOf(v.Repos.IDOfOwnerOf(name))
+	resp.OwnerHasMuch = own.work > pushqueue.LittleWork
+	if resp.PendingBytes > limits.LeastBacklogBytes {
+		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, own.bytes)
+	}
 }
 
 // MaxListedBytes ends a page of repositories early, if they have many readers.
@@ -40,14 +58,16 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	if err != nil {
 		return nil, err
 	}
-	resp := &wire.GetRepoResponse{Cluster: v.catalog.Meta.Cluster, Epoch: epoch, Head: v.catalog.Meta.Epoch, PendingBytes: v.catalog.Backlog.Bytes - v.catalog.Backlog.Largest}
+	resp := &wire.GetRepoResponse{Cluster: v.catalog.Meta.Cluster, Epoch: epoch, Head: v.catalog.Meta.Epoch}
 	resp.Format = v.catalog.Meta.Format
-	if resp.PendingBytes > limits.LeastBacklogBytes {
-		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, v.catalog.pendingBytesOf(v.catalog.Repos.IDOfOwnerOf(req.Name)))
+	rates := v.catalog.PushRates
+	resp.PushRate, resp.FloodRate, resp.BulkRate = float32(rates.Usual), float32(rates.InFlood), new(float32(rates.Bulk))
+	if who.Admin {
+		v.catalog.addBacklog(req.Name, resp)
 	}
 	resp.Spread = v.catalog.Spread
 	resp.Hash, resp.HeadHash = v.catalog.Lineage.Hash(epoch), fold.ShortHash(v.catalog.Meta)
-	resp.PushRate, resp.FloodRate, resp.StoreMarker = float32(v.catalog.PushRates.Usual), float32(v.catalog.PushRates.InFlood), v.catalog.Meta.StoreMarker
+	resp.StoreMarker = v.catalog.Meta.StoreMarker
 	s := v.catalog.newScope(who, epoch, v.catalog.Meta.Epoch)
 	if parent, ref := api.SplitLongName(req.Name); ref != "" {
 		s.addParent(parent, resp)
