@@ -79,7 +79,7 @@ built masks of a million files, in 100 to 200 ms. That was the deep cluster's ta
 | **A run keeps groups of lists, and a caller who lacks a few files of one takes those lists out of it** | Chosen. It replaces the split into large and small lists, and the hashes |
 
 A group is used only by a caller who has all of its lists, and the masks are the same whichever groups make them. Taking lists out is work on files that the caller can't read: under 4,096 positions, once, whatever the query.
-So the time of such a search can tell that a colleague searched lately, and roughly how many more files they read in that run. It is not charged, and tells nothing of those files' text or paths.
+So the time of such a search can tell that a colleague searched lately, and roughly how many more files they read in that run. It is not charged, and tells nothing of those files' text or paths. [That leak has since been closed.](bugs/time-told-how-much-a-colleague-reads.md)
 
 Bitmaps are in pages, which forks share. So an update compares pointers, and reads only the pages that differ. A join takes the other's page where its own is empty.
 

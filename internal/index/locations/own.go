@@ -70,9 +70,9 @@ func (l *Lives) NewOwn(r *Run, epoch uint64, lists List, sc *segment.Scratch) *O
 	return &Own{all, live, paths.lines, dead}
 }
 
-// OwnAt takes an Own of any epoch, and returns that of the same lists at this one. It is the same Own if nothing has
+// OwnAt takes some lists and their Own of any epoch, and returns their Own at this one. It is the same Own if nothing has
 // ended in between, and nil if sc.Spend says to stop. The run must have no position that came after the epoch.
-func (l *Lives) OwnAt(r *Run, epoch uint64, known *Own, sc *segment.Scratch) *Own {
+func (l *Lives) OwnAt(r *Run, epoch uint64, lists List, known *Own, sc *segment.Scratch) *Own {
 	dead, ok := l.deadAt(epoch, nil, sc.Spend)
 	if !ok {
 		return nil
@@ -80,8 +80,12 @@ func (l *Lives) OwnAt(r *Run, epoch uint64, known *Own, sc *segment.Scratch) *Ow
 	if dead.IsSame(&known.dead) {
 		return known
 	}
+	changes := dead.Differences(&known.dead, &known.all)
+	if AreManyChanges(changes, known.all.Estimate()) {
+		return l.NewOwn(r, epoch, lists, sc)
+	}
 	live, paths := known.live.Fork(nil), ownPaths{privatePaths: l.public.own.privatePaths, lines: known.lines.Fork(nil)}
-	for position := range dead.Differences(&known.dead, &known.all) {
+	for position := range changes {
 		if !sc.Spend(costOfChange) {
 			return nil
 		}
@@ -97,18 +101,19 @@ func (l *Lives) OwnAt(r *Run, epoch uint64, known *Own, sc *segment.Scratch) *Ow
 	return &Own{known.all, live, paths.lines, dead}
 }
 
-// OwnWithout returns an Own less some of its lists, which must not be worth an Own themselves.
-func (l *Lives) OwnWithout(r *Run, known *Own, lists List) *Own {
-	all, live := known.all.Fork(nil), known.live.Fork(nil)
-	paths := ownPaths{privatePaths: l.public.own.privatePaths, lines: known.lines.Fork(nil)}
-	for i := range lists.IndexesIn(l.lists) {
-		for posting, position := range r.postings.All(int(l.starts[i]), int(l.starts[i+1])) {
-			all.Remove(position)
-			live.Remove(position)
-			paths.remove(posting)
+// AreManyChanges reports whether it is quicker to start anew than to make some changes to what was built from so many positions.
+// A request that is stopped keeps nothing, so without this, no request might ever get through the changes of a large push.
+func AreManyChanges(changes iter.Seq[uint32], positions int) bool {
+	// A change takes about as long as going through so many positions.
+	const positionsPerChange, fewChanges = 100, 256
+	most := max(fewChanges, positions/positionsPerChange)
+	for range changes {
+		if most == 0 {
+			return true
 		}
+		most--
 	}
-	return &Own{all, live, paths.lines, known.dead}
+	return false
 }
 
 // AddOwn adds to a mask from MaskAt the positions of lists that it lacks.

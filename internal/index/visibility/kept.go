@@ -15,12 +15,13 @@ import (
 // So the process keeps those parts of their masks, as bitmaps, for groups of reader lists.
 //
 // A request takes each group of which its caller has all lists, and adds the files of the remaining lists one by one, unless they are
-// worth a group of their own. A caller who lacks only a few files of a group takes those lists out of it. So a group soon
-// has just what a team's members have in common, whatever else each may read, and it outlasts their changes of access.
+// worth a group of their own. If another group has nearly the same lists, the new one gets only those that they have in common.
+// So a group soon has just what a team's members share, whatever else each may read. It is built from the caller's own files and
+// never from the other group, since the time to take a colleague's files out would tell how many those are.
 //
 // What is kept may be of any epoch. A request compares it with what is live at its own, changes the few positions and
 // docs that differ, and keeps the result. So no push ends a group, and no group decides what a request sees.
-// Only a merge of the run or the segment starts anew, at about the cost of keeping nothing.
+// Only a merge of the run or the segment, or very many changes, start anew, at about the cost of keeping nothing.
 
 const (
 	// keptGroupBytes holds about fifty groups that are spread over a full shard, of which one run may have half.
@@ -29,8 +30,8 @@ const (
 	mostGroupsOfRun = 64
 	// A caller with over mostParts groups in a run gets a new one.
 	mostParts = 4
-	// A group loses at most mostLostLists at once.
-	mostLostLists = 256
+	// A group counts as nearly the caller's if it has at most mostOtherLists others.
+	mostOtherLists = 256
 )
 
 var (
@@ -70,20 +71,20 @@ func (v *View) findKept(index int, lists locations.List) (groups []*group, rest 
 	kept, _ := keptGroups.Get(run.Key())
 	rest = lists
 	for _, known := range kept {
-		fitted, others, ok := v.fit(index, known, rest)
-		if !ok {
+		_, others, isOwn := known.lists.Compare(rest, 0)
+		if !isOwn {
 			continue
 		}
-		own := lives.OwnAt(run, r.view.ContentEpoch, fitted.own, r.scratch)
+		own := lives.OwnAt(run, r.view.ContentEpoch, known.lists, known.own, r.scratch)
 		if own == nil {
 			return nil, nil
 		}
 		if own != known.own {
-			fitted = &group{fitted.lists, own, known.bytes, known.lineage}
-			keepGroup(run, fitted)
+			known = &group{known.lists, own, known.bytes, known.lineage}
+			keepGroup(run, known, known.lineage)
 		}
-		fitted.lastUse.Store(uses.Add(1))
-		groups, rest = append(groups, fitted), others
+		known.lastUse.Store(uses.Add(1))
+		groups, rest = append(groups, known), others
 		if !lives.HasManyOwn(run, rest) {
 			return groups, rest
 		}
@@ -92,39 +93,41 @@ func (v *View) findKept(index int, lists locations.List) (groups []*group, rest 
 	if len(groups) >= mostParts || 2*lives.PositionsOf(rest) > lives.PositionsOf(lists) {
 		groups, rest = nil, lists
 	}
-	own := lives.NewOwn(run, r.view.ContentEpoch, rest, r.scratch)
+	shared, rest, replaced := v.commonLists(index, kept, rest)
+	own := lives.NewOwn(run, r.view.ContentEpoch, shared, r.scratch)
 	if own == nil {
 		return nil, nil
 	}
-	added := &group{slices.Clone(rest), own, own.Bytes() + 4*len(rest), new(lineage)}
+	added := &group{slices.Clone(shared), own, own.Bytes() + 4*len(shared), new(lineage)}
 	added.lastUse.Store(uses.Add(1))
-	keepGroup(run, added)
-	return append(groups, added), nil
+	keepGroup(run, added, replaced)
+	return append(groups, added), rest
 }
 
-// fit returns a group less the lists that a caller lacks, and the caller's other lists. It is not ok if the group would lose much.
-func (v *View) fit(index int, known *group, lists locations.List) (fitted *group, others locations.List, ok bool) {
+// commonLists divides some lists into those for a new group, and a few others. The new group may serve the callers of an old one too, and so replace it.
+func (v *View) commonLists(index int, kept []*group, lists locations.List) (shared, others locations.List, replaced *lineage) {
 	run, lives := v.parts.Stack[index], v.parts.Masks.lives[index]
-	lacked, others, ok := known.lists.Compare(lists, min(mostLostLists, len(known.lists)-1))
-	if !ok || len(lacked) == 0 {
-		return known, others, ok
+	for _, known := range kept {
+		lacked, others, isNear := known.lists.Compare(lists, min(mostOtherLists, len(known.lists)-1))
+		if !isNear || len(lacked) == 0 || lives.HasManyOwn(run, others) {
+			continue
+		}
+		if _, shared, _ := lacked.Compare(known.lists, 0); lives.HasManyOwn(run, shared) {
+			if !lives.HasManyOwn(run, lacked) {
+				replaced = known.lineage
+			}
+			return shared, others, replaced
+		}
 	}
-	if lives.HasManyOwn(run, lacked) {
-		return nil, nil, false
-	}
-	_, shared, _ := lacked.Compare(known.lists, 0)
-	if !lives.HasManyOwn(run, shared) {
-		return nil, nil, false
-	}
-	return &group{shared, lives.OwnWithout(run, known.own, lacked), known.bytes, known.lineage}, others, true
+	return lists, nil, nil
 }
 
-// keepGroup replaces the group's forerunner, or those that were used longest ago. Requests try the groups with most positions first.
-func keepGroup(run *locations.Run, added *group) {
+// keepGroup replaces the group of a lineage, if any, or those that were used longest ago. Requests try the groups with most positions first.
+func keepGroup(run *locations.Run, added *group, replaced *lineage) {
 	keeping.Lock()
 	defer keeping.Unlock()
 	old, _ := keptGroups.Get(run.Key())
-	kept := append(slices.DeleteFunc(slices.Clone(old), func(g *group) bool { return g.lineage == added.lineage }), added)
+	kept := append(slices.DeleteFunc(slices.Clone(old), func(g *group) bool { return g.lineage == replaced }), added)
 	bytes := 0
 	for _, g := range kept {
 		bytes += g.bytes

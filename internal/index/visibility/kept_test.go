@@ -63,7 +63,7 @@ func TestKeptMasksAreRightWhicheverEpochAndCallerCameBefore(t *testing.T) {
 	}
 	callers := []Caller{
 		readerOf(3, firstSmall), readerOf(3), readerOf(smallLists(0, 2)...), readerOf(append(smallLists(1, 2), 4)...),
-		// These each take a few lists out of a group, or join several.
+		// These each lack a few lists of a group, or join several.
 		readerOf(smallLists(20, 2)...), readerOf(append(smallLists(41, 2), 4, firstSmall)...), readerOf(append(smallLists(0, 1), 3, 4)...),
 	}
 	for _, epoch := range []uint64{3, 3, lastEpoch, 1, 2} {
@@ -135,7 +135,8 @@ func TestOnlyTheFirstLookTakesWorkForEachPrivateFile(t *testing.T) {
 	ofManyLists := work(readerOf(smallLists(0, 1)...))
 	require.Less(t, work(readerOf(smallLists(0, 1)...)), ofManyLists/20)
 	ofTeam := work(readerOf(3, firstSmall))
-	require.Less(t, work(readerOf(3, firstSmall+1)), ofTeam/20, "colleagues share the part of a large list")
+	work(readerOf(3, firstSmall+1)) // It finds what they have in common.
+	require.Less(t, work(readerOf(3, firstSmall+2)), ofTeam/20, "colleagues share the part of a large list")
 }
 
 func TestNothingKeptShowsARepositoryThatIsWithheld(t *testing.T) {
@@ -155,6 +156,7 @@ func TestColleaguesShareWhatTheyHaveInCommon(t *testing.T) {
 		return look(t, parts, at(lastEpoch), readerOf(append(smallLists(10, 1), ownList)...)).request.meter.Work().IndexNs
 	}
 	first := work(firstSmall)
+	work(firstSmall + 1) // It finds what they have in common.
 	for colleague := range uint32(10) {
 		require.Less(t, work(firstSmall+colleague), first/20)
 	}
@@ -214,4 +216,32 @@ func TestColleaguesWhoLookAtOnceEachSeeJustTheirOwn(t *testing.T) {
 		})
 	}
 	looking.Wait()
+}
+
+func TestWorkTellsNothingOfHowManyMoreFilesAColleagueReads(t *testing.T) {
+	workAfter := func(colleagues []uint32) uint64 {
+		parts := newParts(t, manyPrivateFiles())
+		if colleagues != nil {
+			look(t, parts, at(lastEpoch), readerOf(colleagues...))
+		}
+		return look(t, parts, at(lastEpoch), readerOf(smallLists(200, 1)...)).request.meter.Work().IndexNs
+	}
+	alone := workAfter(nil)
+	require.Equal(t, alone, workAfter(smallLists(199, 1)))
+	require.Equal(t, alone, workAfter(smallLists(0, 1)))
+}
+
+func TestALookAfterAForcePushTakesNoMoreWorkThanAFirstOne(t *testing.T) {
+	var files []file
+	for i := range 5000 {
+		files = append(files, file{repo: 3, path: fmt.Sprint("f", i), text: fmt.Sprintln("text", i), born: 1, died: 2})
+	}
+	work := func(parts Parts, epoch uint64) uint64 {
+		v := look(t, parts, at(epoch), readerOf(3))
+		require.Equal(t, epoch == 1, seesText(v, files[0]))
+		return v.request.meter.Work().IndexNs
+	}
+	parts := newParts(t, files)
+	work(parts, 1)
+	require.LessOrEqual(t, work(parts, 2), work(newParts(t, files), 2))
 }

@@ -52,7 +52,7 @@ func (v *View) docsOf(part *keptPart, in *contentMasks) *keptDocs {
 		return known
 	}
 	docs := &keptDocs{own: part.own}
-	if isKept {
+	if isKept && !part.hasChangedMuchSince(known.own) {
 		docs.mask, docs.withPublic, docs.bytes = known.mask.Fork(nil), known.withPublic, known.bytes
 		v.updateDocs(&docs.mask, part, in.segment, known.own)
 	} else {
@@ -93,9 +93,7 @@ func (v *View) labelledOf(part *keptPart, in *contentMasks, labels []locations.L
 		return known.labelled
 	}
 	docs := &keptDocs{own: part.own}
-	// A change takes about as long as going through so many of the part's files.
-	const filesPerChange = 100
-	if isKept && !hasOver(part.own.ChangesSince(known.own), part.own.Len()/filesPerChange) {
+	if isKept && !part.hasChangedMuchSince(known.own) {
 		docs.labelled, docs.bytes = v.relabelled(part, in.segment, known, labels), known.bytes
 	} else {
 		found := v.appendOwnLabelled(nil, in, part.run, part.lists, labels)
@@ -106,14 +104,8 @@ func (v *View) labelledOf(part *keptPart, in *contentMasks, labels []locations.L
 	return docs.labelled
 }
 
-func hasOver(numbers iter.Seq[uint32], most int) bool {
-	for range numbers {
-		if most == 0 {
-			return true
-		}
-		most--
-	}
-	return false
+func (part *keptPart) hasChangedMuchSince(earlier *locations.Own) bool {
+	return locations.AreManyChanges(part.own.ChangesSince(earlier), part.own.Len())
 }
 
 // relabelled brings some labelled docs up to date.
