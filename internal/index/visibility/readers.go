@@ -7,7 +7,7 @@ import (
 
 // couldRead reports whether the caller could read a live location at the content epoch.
 func (r *Request) couldRead(at locations.Ref) bool {
-	if !r.caller.Ranker.CanRead(at.Word()) || r.view.Withholds(at.Repo()) {
+	if !r.caller.Ranker.CanRead(at.Word()) || r.view.Withholds(at.Repo()) || r.isBesideLent(at) {
 		return false
 	}
 	return r.caller.Damaged == nil || !r.caller.Damaged.Contains(at.Repo()) || r.isDamagedSince(at)

@@ -48,6 +48,8 @@ type Request struct {
 	// ownLists has the reader lists of the Ranker, once hasOwnLists is set.
 	ownLists    locations.List
 	hasOwnLists bool
+	// borrowed has those of them that count only for some repositories.
+	borrowed []uint32
 
 	shared []uint32
 	// What these give out lasts until Reset.
@@ -67,6 +69,7 @@ type Request struct {
 // Start begins a request. Its masks take the scratch's memory, and their work is spent on the meter.
 func (r *Request) Start(view *wire.View, caller Caller, m *meter.Meter, scratch *segment.Scratch) {
 	r.view, r.caller, r.meter, r.scratch = view, caller, m, scratch
+	r.borrowLists()
 }
 
 // Reset ends the request. Its Views must not be used afterwards.

@@ -82,6 +82,7 @@ func (v *View) makeMasks() {
 		}
 	}
 	v.withhold()
+	v.hideBesideLent()
 	excluded := v.excludeFromRuns()
 	v.hasExclusions = len(excluded) > 0
 	for i, in := range v.parts.Contents {
@@ -168,7 +169,7 @@ func (v *View) addOwnDocs(mask func() *segment.Mask, in *contentMasks, run int, 
 
 // hidesRepos reports whether the view withholds a repository that the caller's masks would have by how it is filed.
 func (v *View) hidesRepos() bool {
-	return slices.ContainsFunc(v.request.view.Withheld, v.hasListOf) || len(v.request.excludedRepos()) > 0
+	return slices.ContainsFunc(v.request.view.Withheld, v.hasListOf) || len(v.request.excludedRepos()) > 0 || len(v.request.borrowed) > 0
 }
 
 // withhold takes the view's withheld repositories out of the masks of the runs of the shard, before the caller's own docs are found.

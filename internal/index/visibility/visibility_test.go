@@ -28,11 +28,14 @@ const lastPublicRepo, lastRepo = 2, 5
 
 const never = math.MaxUint64
 
+// A repository's id plus besideRepo is another with the same list.
+const besideRepo = 1 << 20
+
 func wordOf(repo uint32) access.Word {
 	if repo <= lastPublicRepo {
 		return access.Public(repo, 0)
 	}
-	return access.Private(repo)
+	return access.Private(repo % besideRepo)
 }
 
 // file is a location with its life.

@@ -266,3 +266,18 @@ func TestATakeOverLeavesHugeRefsToBeRefiledLater(t *testing.T) {
 		return err
 	}))
 }
+
+func TestARefilingWithholdsNothingFromAReaderWhoHasChangedTeams(t *testing.T) {
+	h := withFiles(t, refiling.HugeFiles)
+	h.write(&wire.Batch{}, setTeam("t", "cat"))
+	h.write(&wire.Batch{}, setReaders("o/r", "team:t", "user:bob", "user:cat"))
+	h.write(&wire.Batch{}, setTeam("t"))
+	require.NotEmpty(t, h.refilingRepos())
+
+	old, newcomer := h.begin("cat", "x repo:o/r", 0), h.begin("bob", "x repo:o/r", 0)
+	require.Empty(t, old.View.Withheld)
+	require.True(t, old.View.Lends(h.repo("o/r").Id))
+	require.Equal(t, "c1", old.Named[0].Commit)
+	require.Equal(t, []uint32{h.repo("o/r").Id}, newcomer.View.Withheld)
+	require.Empty(t, newcomer.View.Filed)
+}

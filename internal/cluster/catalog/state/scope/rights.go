@@ -69,25 +69,32 @@ func (s *scope) opening() (*roaring.Bitmap, []*wire.OpeningRepo) {
 // embargoed lists, in order, the repositories that are withheld at an epoch from a caller whom their settings admit.
 // has is the caller's rights at that epoch.
 func (v *Sources) embargoed(who identity.Caller, has rights, epoch uint64) (repos []uint32) {
-	earlier := map[uint64]rights{} // by the epoch at which embargoes began
+	rightsBefore := v.earlierRights(who, has)
 	for e := range v.Embargoes.UnendedAt(epoch) {
 		if e.Began > epoch || !has.CanRead(v.Table.Word(e.Repo, epoch)) {
 			continue
 		}
-		// Rows are read only for someone whose teams have changed since it began.
-		had := has
-		if has.teamsChanged >= e.Began {
-			if _, known := earlier[e.Began]; !known {
-				earlier[e.Began] = v.rightsAt(who, e.Began-1)
-			}
-			had = earlier[e.Began]
-		}
-		if !had.CanRead(access.Word(e.Before)) {
+		if !rightsBefore(e.Began).CanRead(access.Word(e.Before)) {
 			repos = append(repos, e.Repo)
 		}
 	}
 	slices.Sort(repos)
 	return slices.Compact(repos)
+}
+
+// earlierRights takes a caller's rights at some epoch, and returns a function for their rights just before an earlier one.
+// That reads rows only for someone whose teams have changed since.
+func (v *Sources) earlierRights(who identity.Caller, has rights) func(epoch uint64) rights {
+	known := map[uint64]rights{}
+	return func(epoch uint64) rights {
+		if has.teamsChanged < epoch {
+			return has
+		}
+		if _, isKnown := known[epoch]; !isKnown {
+			known[epoch] = v.rightsAt(who, epoch-1)
+		}
+		return known[epoch]
+	}
 }
 
 // rights is what a caller can read at some epoch.
@@ -111,14 +118,21 @@ func (v *Sources) rightsAt(c identity.Caller, epoch uint64) rights {
 	return rights{reader, changed}
 }
 
-// addRefilings adds the refilings that hold at the snapshot to the scope.
-func (s *scope) addRefilings() {
+// lendingFormat is the first in which shards know wire.FiledRepo.Lent.
+const lendingFormat = 8
+
+// addRefilings adds the refilings that hold at the snapshot to the scope. has is the caller's rights at the snapshot.
+func (s *scope) addRefilings(who identity.Caller, has rights) {
+	rightsBefore := s.catalog.earlierRights(who, has)
 	for r := range s.catalog.Refilings.At(s.content) {
-		readsFiled := s.then.CanRead(access.Word(r.Filed))
-		if readsFiled {
-			s.filed = append(s.filed, &wire.FiledRepo{Id: r.Repo, Word: r.Filed})
+		filed := access.Word(r.Filed)
+		readsFiled, readsNew := has.CanRead(filed), has.CanRead(s.catalog.Table.Word(r.Repo, s.content))
+		// Someone who has left a team since the change is no new reader.
+		isLent := readsNew && !readsFiled && s.catalog.Meta.HasFormat(lendingFormat) && rightsBefore(cmp.Or(r.Since, r.Began)).CanRead(filed)
+		if readsFiled || isLent {
+			s.filed = append(s.filed, &wire.FiledRepo{Id: r.Repo, Word: r.Filed, Lent: isLent})
 		}
-		if readsFiled != s.then.CanRead(s.catalog.Table.Word(r.Repo, s.content)) {
+		if readsFiled != readsNew && !isLent {
 			s.withheld = append(s.withheld, r.Repo)
 		}
 	}

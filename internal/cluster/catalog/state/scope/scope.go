@@ -72,7 +72,7 @@ func (v *Sources) newScope(who identity.Caller, content, access uint64) *scope {
 	}
 	from := viewpoint{catalog: v, content: content, access: access, then: had.Reader, reader: has.Reader}
 	s := &scope{viewpoint: from, withheld: v.embargoed(who, had, content)}
-	s.addRefilings()
+	s.addRefilings(who, had)
 	return s
 }
 
