@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -313,6 +314,10 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 		return nil, err
 	}
 	describe := func(l *leader.Leader) {
+		if l.AwaitsReports(time.Now()) {
+			err = rpc.Unavailable("the leader is waiting for the shard processes' reports")
+			return
+		}
 		err = r.follower.Read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
 			if len(r.guard.Unchecked()) > 0 {
@@ -326,7 +331,14 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 	if r.asLeader(describe) != nil && !r.standIn(describe) {
 		return nil, follower.ErrNotLeader
 	}
-	return status, err
+	if err != nil {
+		return nil, err
+	}
+	// This takes a step for each sync, and needs no lock that the log waits for.
+	return status, r.follower.Read(func(v *state.View) error {
+		status.Mirrors = v.Search.Mirrors(time.Now())
+		return nil
+	})
 }
 
 // FindObject implements wire.CatalogServer.

@@ -241,7 +241,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Search.Lag(now), Renewing: v.Checkpoints.Renewing(),
 		Refs: meta.Refs - meta.Histories, RefFiles: meta.RefFiles,
 	}
-	status.Mirrors, status.MovesHeld = v.Search.Mirrors(now), meta.HoldsMoves()
+	status.MovesHeld = meta.HoldsMoves()
 	if status.MovesHeld {
 		status.Restarting = meta.Restarting
 	}
@@ -280,6 +280,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 			status.ServedOnlyIn[zone]++
 		}
 		addShard(status, reports)
+		addSizes(status, reports, nodes, shard)
 		status.OutdatedBytes += outdated
 	}
 	for _, name := range slices.Sorted(maps.Keys(byNode)) {
@@ -322,8 +323,37 @@ func addShard(status *wire.ClusterStatus, serving []*wire.ReplicaReport) {
 	if slices.ContainsFunc(serving, (*wire.ReplicaReport).GetMerging) {
 		status.Merging++
 	}
-	status.LargestShardBytes = max(status.LargestShardBytes, serving[0].ContentBytes)
-	status.Blobs += serving[0].Blobs
-	status.ContentBytes += serving[0].ContentBytes
-	status.IndexBytes += serving[0].IndexBytes
+}
+
+// addSizes goes by the last report of any of a shard's replicas, if none serves.
+func addSizes(status *wire.ClusterStatus, serving []*wire.ReplicaReport, placed []*node, shard uint32) {
+	var report *wire.ReplicaReport
+	for _, n := range placed {
+		if n.replicas[shard].GetContentBytes() >= report.GetContentBytes() {
+			report = n.replicas[shard]
+		}
+	}
+	if len(serving) > 0 {
+		report = serving[0]
+	}
+	status.LargestShardBytes = max(status.LargestShardBytes, report.GetContentBytes())
+	status.Blobs += report.GetBlobs()
+	status.ContentBytes += report.GetContentBytes()
+	status.IndexBytes += report.GetIndexBytes()
+}
+
+// AwaitsReports reports whether most processes have just fallen quiet together. It is then likelier that the gateways or the
+// leader have stalled, and a status would tell of an outage that isn't one. Reports or downAfter soon end that.
+func (l *Leader) AwaitsReports(now time.Time) bool {
+	up, quiet := 0, 0
+	for _, n := range l.roster.nodes {
+		if n.heard.IsZero() || now.Sub(n.heard) >= downAfter {
+			continue
+		}
+		up++
+		if now.Sub(n.heard) >= quietAfter {
+			quiet++
+		}
+	}
+	return 2*quiet > up
 }
