@@ -25,6 +25,14 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A view of a replaced commit didn't say so](old-views-did-not-say-so.md)
 - [The page listed one commit's files beside another's text](the-page-listed-another-commits-files.md)
 - [A count of lines held all of a file's matches](counting-lines-held-a-whole-file.md)
+- [A mistyped `repo:` walked all of its caller's reader lists](a-typo-walked-all-reader-lists.md)
+- [A refiling withheld a huge repository from a reader who could read all along](refiling-withheld-from-an-old-reader.md)
+- [A search's time told how many more files a colleague reads](time-told-how-much-a-colleague-reads.md)
+- [A topic of one repository was refused as too broad](a-rare-topic-was-too-broad.md)
+- [After a huge force-push, a reader's every search gave nothing](force-push-stopped-its-readers-searches.md)
+- [After a second without reports, the status showed no shard and no content](status-showed-no-shard-after-a-stall.md)
+- [An import passed the bound on the backlog, and held up every other owner](import-passed-the-bound-on-the-backlog.md)
+- [Failing mirrors slowed every search, and the log](failing-mirrors-slowed-every-search.md)
 - [One glob took half a gigabyte](a-glob-took-half-a-gigabyte.md)
 - [GitHub's links overflowed a proxy's buffer, or led to plain HTTP](githubs-links-were-too-long-or-plain.md)
 - [GitHub's API misread lines of YAML, escapes and repeated qualifiers](githubs-api-misread-queries.md)
@@ -35,7 +43,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A gateway that was cut off held each push for 15 seconds](cut-off-gateway-held-requests.md)
 - [A page of spread blobs ran for many times its timeout](spread-blobs-outlast-the-timeout.md)
 - [A ping that failed counted as hearing](failed-ping-counted-as-hearing.md)
+- [One stalled disk held a repository's small pushes for minutes](stalled-twin-held-pushes-for-minutes.md)
+- [One tag in a large group was too many refs](one-tag-in-a-large-group.md)
 - [Pushes that waited cut their gateway off from every catalog](waiting-pushes-cut-a-gateway-off.md)
+- [The benchmark of a full catalog hung](full-catalog-benchmark-hung.md)
 
 ## Since 5d20ddae
 

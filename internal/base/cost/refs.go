@@ -8,6 +8,8 @@ const (
 	CatalogSeek = 2 * time.Microsecond
 	CatalogRow  = 5 * time.Microsecond
 	CatalogStep = 150 * time.Nanosecond
+	// CatalogMiss is finding that a range has no row, in a walk through many.
+	CatalogMiss = 300 * time.Nanosecond
 	// CatalogList is looking at the owner of one reader list.
 	CatalogList = 20 * time.Nanosecond
 	// WildcardByte is the most that one wildcard of a glob takes for each byte of a name.

@@ -35,12 +35,11 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 			return nil, err
 		}
 	}
-	if req.Effort == wire.BeginRequest_LONG {
-		if err := s.longBegins.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer s.longBegins.Release(1)
+	done, err := s.takeTurn(ctx, req.Effort)
+	if err != nil {
+		return nil, err
 	}
+	defer done()
 	b.replica, err = s.replica()
 	if err != nil {
 		return nil, err

@@ -77,13 +77,13 @@ type Server struct {
 	config Config
 	// live is nil until the replica has caught up with the log.
 	live atomic.Pointer[replica]
-	// longBegins leaves half of the threads to the calls that every search waits for. Gateways bound how many wait for it.
-	longBegins *semaphore.Weighted
+	// longReads leaves half of the threads to the calls that every search waits for. Gateways bound how many wait for it.
+	longReads *semaphore.Weighted
 }
 
 // New returns a replica that refuses calls until Run has caught it up.
 func New(config Config) *Server {
-	s := &Server{config: config, longBegins: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	s := &Server{config: config, longReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
 	if moving, mayMove := config.Log.(*log.Moving); mayMove {
 		moving.Recognizes = s.isOwnLog
 	}

@@ -80,6 +80,8 @@ type call struct {
 	room, lobby *admit.Queue
 	held        []*admit.Ticket
 	endTurn     func()
+	// catalogWork is charged when the turn ends, besides what that was taken for.
+	catalogWork time.Duration
 	// answerHasRoom says that the route takes room for its answer beforehand.
 	answerHasRoom bool
 }

@@ -145,7 +145,7 @@ func (d *door) takeTurn(c *call, work time.Duration) error {
 		return err
 	}
 	c.endTurn = sync.OnceFunc(func() {
-		ticket.Settle(work)
+		ticket.Settle(work + c.catalogWork)
 		ticket.Leave()
 	})
 	return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
@@ -38,6 +39,7 @@ func (b *browser) listReadable(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.catalogWork = time.Duration(page.WorkUs) * time.Microsecond
 	c.trail.found(len(page.Repos))
 	return c.answer(api.RepoList{Repos: describeAll(page, c.who.Credentials()), Cursor: b.formatPlace(page)})
 }

@@ -98,11 +98,9 @@ func (j *job) refutedObstacles() query.Obstacles {
 }
 
 // called returns the repositories whose names end with some parts in lower case, among the first that
-// the caller can read. It returns nil if they can't be listed.
+// the caller can read. It returns nil if they can't be listed with brief work.
 func (j *job) called(ctx context.Context, name string) (repos []string) {
-	ctx, cancel := catalogContext(ctx, j.due)
-	defer cancel()
-	page, err := j.Catalog.ListReadable(ctx, &wire.ListReadableRequest{Credentials: j.caller, Limit: reposToRecall, Suffix: "/" + name})
+	page, err := j.listReadable(ctx, &wire.ListReadableRequest{Credentials: j.caller, Limit: reposToRecall, Suffix: "/" + name, Effort: wire.BeginRequest_BRIEF})
 	if err != nil {
 		return nil
 	}

@@ -35,9 +35,7 @@ func (j *job) otherDefaults(ctx context.Context, wanted int) (ids *roaring.Bitma
 	for pages := 0; len(todo) > 0 && pages < mostDefaultPages && ids.GetCardinality() <= uint64(wanted); pages++ {
 		req := todo[0]
 		todo = todo[1:]
-		listCtx, cancel := catalogContext(ctx, j.due)
-		page, err := j.Catalog.ListReadable(listCtx, req)
-		cancel()
+		page, err := j.listReadable(ctx, req)
 		if err != nil {
 			return nil, false, err
 		}
@@ -57,6 +55,15 @@ func (j *job) otherDefaults(ctx context.Context, wanted int) (ids *roaring.Bitma
 		}
 	}
 	return ids, len(todo) == 0, nil
+}
+
+// listReadable charges the request for the catalog's work.
+func (j *job) listReadable(ctx context.Context, req *wire.ListReadableRequest) (*wire.ListReadableResponse, error) {
+	ctx, cancel := catalogContext(ctx, j.due)
+	defer cancel()
+	page, err := j.Catalog.ListReadable(ctx, req)
+	j.drivenBy.charged += microseconds(page.GetWorkUs())
+	return page, err
 }
 
 // ownersInScope returns the owners that the query keeps to, or else anyOwner.

@@ -166,11 +166,6 @@ func (c *Client) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wi
 	return read(ctx, c, wire.CatalogClient.ListRepos, req)
 }
 
-// ListReadable reads a page of the repositories that a caller can read.
-func (c *Client) ListReadable(ctx context.Context, req *wire.ListReadableRequest) (*wire.ListReadableResponse, error) {
-	return read(ctx, c, wire.CatalogClient.ListReadable, req)
-}
-
 // GetTeam reads one team.
 func (c *Client) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.GetTeamResponse, error) {
 	return read(ctx, c, wire.CatalogClient.GetTeam, req)

@@ -2,6 +2,7 @@ package catalogclient
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +13,9 @@ import (
 
 // longHedge outlasts the longest work, or a hedge would have every catalog repeat it.
 const longHedge = cost.MostRefsWork + readHedge
+
+// longListHedge outlasts a page for a caller with millions of reader lists.
+const longListHedge = 2 * time.Second
 
 // askToBegin first allows the catalog only brief work, since that call goes to the leader and is soon hedged.
 // A query that needs more is asked again of the replica that serves other reads. It changes req.
@@ -33,4 +37,18 @@ func (c *Client) askToBegin(ctx context.Context, req *wire.BeginRequest) (*wire.
 	}
 	begin.RefsUs += uint64(cost.BriefRefsWork.Microseconds())
 	return begin, nil
+}
+
+// ListReadable reads a page of the repositories that a caller can read. Like askToBegin it first allows only brief work,
+// and then long work unless req's effort is BRIEF.
+func (c *Client) ListReadable(ctx context.Context, req *wire.ListReadableRequest) (*wire.ListReadableResponse, error) {
+	brief := proto.CloneOf(req)
+	brief.Effort = wire.BeginRequest_BRIEF
+	page, err := read(ctx, c, wire.CatalogClient.ListReadable, brief)
+	if !api.HasCode(err, api.CodeTooBroad) || req.Effort == wire.BeginRequest_BRIEF {
+		return page, err
+	}
+	long := proto.CloneOf(req)
+	long.Effort = wire.BeginRequest_LONG
+	return call(ctx, c, &c.reader, longListHedge, callTimeout, wire.CatalogClient.ListReadable, long)
 }

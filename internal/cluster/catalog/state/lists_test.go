@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ import (
 func (h *history) readablePage(user string, req *wire.ListReadableRequest, at time.Time) (page *wire.ListReadableResponse) {
 	req.Credentials = &wire.Credentials{User: user}
 	require.NoError(h.t, h.Read(func(v *View) (err error) {
-		page, err = v.Search.ListReadable(req, at)
+		page, err = v.Search.ListReadable(context.Background(), req, at)
 		return err
 	}))
 	return page
@@ -144,7 +145,7 @@ func walksForAGuess(t *testing.T, annsOwner string) int {
 	walks := new(nameWalks)
 	require.NoError(t, h.Read(func(v *View) error {
 		walks.Reader, v.rows = v.edition.rows, rows.NewReader(walks)
-		page, err := v.Search.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "acme/me", Limit: 1}, dawn)
+		page, err := v.Search.ListReadable(context.Background(), &wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "acme/me", Limit: 1}, dawn)
 		require.Empty(t, page.GetRepos())
 		return err
 	}))
@@ -167,7 +168,7 @@ func TestAPrefixAmongTooManyRepositoriesNeedsItsOwner(t *testing.T) {
 	}
 	h.write(&wire.Batch{}, commands...)
 	err := h.Read(func(v *View) error {
-		_, err := v.Search.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "ac", Limit: 1}, dawn)
+		_, err := v.Search.ListReadable(context.Background(), &wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "ac", Limit: 1}, dawn)
 		return err
 	})
 	require.True(t, api.HasCode(err, api.CodeTooLarge), "%v", err)
@@ -191,7 +192,7 @@ func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {
 	h.view(func(v *View) {
 		byName, byID := 0, 0
 		for req := (&wire.ListReadableRequest{Credentials: &wire.Credentials{Admin: true}, Limit: fold.MaxListed}); byName == 0 || len(req.After) > 0; {
-			page, err := v.Search.ListReadable(req, dawn)
+			page, err := v.Search.ListReadable(context.Background(), req, dawn)
 			require.NoError(t, err)
 			require.Less(t, page.SizeVT(), 2*scope.MaxListedBytes)
 			byName, req.After = byName+len(page.Repos), page.Last

@@ -82,6 +82,7 @@ func (h *host) serve(b *testing.B) *catalogclient.Client {
 	replica := catalog.New(catalog.Config{
 		Config: leader.Config{MinNodes: processes, SnapshotAge: snapshotAge, ObjectAge: time.Hour, RebuildAfter: time.Minute},
 		Dir:    dir, Address: "full", Log: distantLog{history}, Store: memstore.New(), CheckpointEvery: time.Hour,
+		Shards: state.PopulationShards, Replicas: 2,
 		DialTables: func(string) wire.TablesClient { return contentProcess{} },
 	})
 	server, pool := trust.NewServer(), trust.NewPool()
@@ -90,12 +91,12 @@ func (h *host) serve(b *testing.B) *catalogclient.Client {
 	running.Go(func() { assert.NoError(b, replica.Run(b.Context())) })
 	running.Go(func() { assert.NoError(b, server.Serve(listener)) })
 	client := catalogclient.New(pool, []string{listener.Addr().String()})
-	err = os.ErrNotExist
-	for err != nil {
-		_, err = client.Status(b.Context(), &wire.Empty{})
-	}
-	running.Go(func() { report(b.Context(), client) })
 	b.Cleanup(func() { server.Stop(); pool.Close(); running.Wait() })
+	require.Eventually(b, func() bool {
+		_, err := client.Status(b.Context(), &wire.Empty{})
+		return err == nil
+	}, 10*time.Minute, 100*time.Millisecond, "the catalog doesn't start")
+	running.Go(func() { report(b.Context(), client) })
 	return client
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -29,7 +30,7 @@ func requireNoWalk(t *testing.T, readable int) {
 	walks := new(nameWalks)
 	require.NoError(t, h.Read(func(v *View) error {
 		walks.Reader, v.rows = v.edition.rows, rows.NewReader(walks)
-		page, err := v.Search.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Limit: 1}, dawn)
+		page, err := v.Search.ListReadable(context.Background(), &wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Limit: 1}, dawn)
 		require.Len(t, page.GetRepos(), 1)
 		return err
 	}))

@@ -7,6 +7,7 @@
 // which makes one entry's changes. A package uses only the packages above it in this list:
 //
 //	rows, fold            the database, and the entry that is being applied
+//	audienceset           sets of repositories in memory, by who may read them
 //	lineage               which history this is
 //	identity              tokens, sessions and teams
 //	watches               users' saved queries
@@ -86,6 +87,8 @@ type State struct {
 	// Only Apply uses these. floors holds the epoch of each shard's older checkpoint.
 	pushes *pushqueue.Queue
 	floors map[uint32]uint64
+	// rowsRead sums the work of all entries.
+	rowsRead int
 }
 
 // Open opens or creates the database in dir. Unless it can show that the database
@@ -206,6 +209,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	t := s.begin(entry, batch, date(time.UnixMilli(batch.TimeMs)))
 	defer t.rows.Close()
 	results := t.fold()
+	s.rowsRead += t.rows.Reads()
 	if t.rows.Err() != nil || s.damaged.Load() {
 		s.damaged.Store(true)
 		return nil, errors.Join(ErrDamaged, t.rows.Err())

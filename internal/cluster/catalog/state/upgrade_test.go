@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -42,7 +43,7 @@ func readableByAudience(h *history, user string, owners ...string) (names []stri
 		for _, owner := range owners {
 			req := &wire.ListReadableRequest{Credentials: &wire.Credentials{User: user}, Prefix: owner + "/", Limit: fold.MaxListed}
 			for {
-				page, err := v.Search.ListReadable(req, dawn)
+				page, err := v.Search.ListReadable(context.Background(), req, dawn)
 				require.NoError(h.t, err)
 				for _, repo := range page.Repos {
 					names = append(names, repo.Name)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -27,8 +28,9 @@ var ErrDamaged = errors.New("the catalog's database is damaged")
 
 // Reader reads rows, and keeps its first error. It isn't safe for concurrent use.
 type Reader struct {
-	from pebble.Reader
-	err  error
+	from  pebble.Reader
+	err   error
+	reads int
 	// The rest is nil unless the Reader is part of a Writer. known caches the rows that the entry has read or written, and
 	// stored reads the others. beforeScan is told the first and last tables that a scan may touch.
 	known      map[string]knownRow
@@ -42,6 +44,9 @@ func NewReader(from pebble.Reader) Reader { return Reader{from: from} }
 // Err returns the first error that the Reader has met. It wraps ErrDamaged.
 func (r *Reader) Err() error { return r.err }
 
+// Reads counts the rows and the ranges that the Reader has asked for.
+func (r *Reader) Reads() int { return r.reads }
+
 // Check keeps an error as damage, unless it is nil or the Reader already has an error.
 func (r *Reader) Check(err error) {
 	if err != nil && r.err == nil {
@@ -51,6 +56,7 @@ func (r *Reader) Check(err error) {
 
 // Bytes returns a row's value, which the caller must not change, and whether it exists.
 func (r *Reader) Bytes(k Key) ([]byte, bool) {
+	r.reads++
 	if r.known == nil {
 		return r.read(k)
 	}
@@ -110,31 +116,73 @@ func (r *Reader) Between(from, to Key) iter.Seq2[Key, []byte] {
 			r.Check(err)
 			return
 		}
-		for ok := it.First(); ok; {
-			ok = yield(it.Key(), it.Value()) && it.Next()
-		}
+		it.First()
+		r.yieldRest(it, yield)
 		r.Check(it.Close())
 	}
 }
 
+func (r *Reader) yieldRest(it *pebble.Iterator, yield func(Key, []byte) bool) {
+	r.reads++
+	for ok := it.Valid(); ok; r.reads++ {
+		ok = yield(it.Key(), it.Value()) && it.Next()
+	}
+}
+
 // UnderEach yields the rows whose keys start with any of some prefixes, with their whole keys. The prefixes must ascend, and
-// none may start with another. Each need last only until the next. It is several times quicker than a call of Under for each.
+// none may start with another. Each need last only until the next.
 func (r *Reader) UnderEach(prefixes iter.Seq[Key]) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
-		it, err := r.scan(nil)
-		if err != nil {
-			r.Check(err)
-			return
-		}
-		defer func() { r.Check(it.Close()) }()
+		walk := r.NewWalk()
+		defer walk.Close()
 		for prefix := range prefixes {
-			for ok := it.SeekGE(prefix); ok && bytes.HasPrefix(it.Key(), prefix); ok = it.Next() {
-				if !yield(it.Key(), it.Value()) {
+			for k, value := range walk.From(prefix) {
+				if !bytes.HasPrefix(k, prefix) {
+					break
+				}
+				if !yield(k, value) {
 					return
 				}
 			}
-			r.Check(it.Error())
 		}
+	}
+}
+
+// Walk reads many ranges with one iterator, which is several times quicker than a call of Between for each.
+type Walk struct {
+	reader *Reader
+	// iterator is nil before the first range. It is then at the last row that was yielded.
+	iterator *pebble.Iterator
+}
+
+// NewWalk returns a Walk, which the caller must close.
+func (r *Reader) NewWalk() *Walk { return &Walk{reader: r} }
+
+// From yields the rows from a key on. It must be after the last call's key, and after each row that call yielded but its last.
+func (w *Walk) From(from Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		r, it := w.reader, w.iterator
+		switch {
+		case it == nil:
+			var err error
+			if it, err = r.scan(&pebble.IterOptions{LowerBound: slices.Clone(from)}); err != nil {
+				r.Check(err)
+				return
+			}
+			w.iterator = it
+			it.First()
+		case it.Valid() && bytes.Compare(it.Key(), from) < 0:
+			it.SeekGE(from)
+		}
+		r.yieldRest(it, yield)
+		r.Check(it.Error())
+	}
+}
+
+// Close ends the Walk.
+func (w *Walk) Close() {
+	if w.iterator != nil {
+		w.reader.Check(w.iterator.Close())
 	}
 }
 

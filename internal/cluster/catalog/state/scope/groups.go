@@ -52,6 +52,8 @@ type groupFinder struct {
 	// ownerIDs has the answers of ownerID.
 	ownerIDs map[string]uint32
 	work     time.Duration
+	// isInNewRange says that no row of the last prefix has been charged.
+	isInNewRange bool
 }
 
 // findGroups fills in the terms that are groups. It returns what that work is charged.
@@ -144,7 +146,7 @@ func (f *groupFinder) find(term *query.Term) *group {
 			then, newer = f.holdersOf(k, stamped)
 		}
 		if !isChanged || then != 0 || newer != 0 {
-			f.work += cost.CatalogStep + time.Duration(len(name))*perByte
+			f.chargeRow(time.Duration(len(name)) * perByte)
 		}
 		if f.work > f.scope.mostWork || len(members) > api.MaxReposInGroups {
 			break
@@ -167,6 +169,15 @@ func (f *groupFinder) find(term *query.Term) *group {
 	found.hasMoved = moves.changeGroup()
 	f.selected.Or(found.members)
 	return found
+}
+
+// chargeRow prices a range at a seek only once it has a row. Most of a caller's lists have none of a topic, and the walk is then past them already.
+func (f *groupFinder) chargeRow(matching time.Duration) {
+	f.work += cost.CatalogStep + matching
+	if f.isInNewRange {
+		f.work += cost.CatalogSeek - cost.CatalogMiss
+		f.isInNewRange = false
+	}
 }
 
 // holdersOf returns the repositories of a row for group.members and for group.newer. Either may be 0.
@@ -203,7 +214,8 @@ func (f *groupFinder) keyOf(topic, start string) rows.Key {
 func (f *groupFinder) prefixes(topic string, starts query.NameStarts) iter.Seq[rows.Key] {
 	return func(yield func(rows.Key) bool) {
 		seek := func(prefix rows.Key) bool {
-			f.work += cost.CatalogSeek
+			f.work += cost.CatalogMiss
+			f.isInNewRange = true
 			return f.work <= f.scope.mostWork && yield(prefix)
 		}
 		keys, owners := make([]rows.Key, len(starts)), make([]uint32, len(starts))

@@ -173,14 +173,16 @@ type furthestBehind struct {
 	full bool
 }
 
-func (f *furthestBehind) add(b behind) {
+// add reports false if b is too young to be kept.
+func (f *furthestBehind) add(b behind) bool {
 	if f.full && b.compare(f.list[fold.MaxBehind-1]) > 0 {
-		return
+		return false
 	}
 	f.list = append(f.list, b)
 	if len(f.list) == 2*fold.MaxBehind {
 		f.list, f.full = f.cut(), true
 	}
+	return true
 }
 
 func (f *furthestBehind) cut() []behind {

@@ -2,6 +2,7 @@ package scope
 
 import (
 	"bytes"
+	"context"
 	"iter"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ import (
 //
 // All pages are ordered by the names at the first page's epoch, for as long as that epoch is kept. So a repository that
 // is renamed meanwhile keeps its place, and a repository that is created meanwhile isn't listed.
-func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.ListReadableResponse, error) {
+func (v *View) ListReadable(ctx context.Context, req *wire.ListReadableRequest, at time.Time) (*wire.ListReadableResponse, error) {
 	who, err := v.catalog.Identity.Authenticate(req.Credentials, at)
 	if err != nil {
 		return nil, err
@@ -30,9 +31,10 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	if resp.NamesAt < v.catalog.oldestSnapshot() || resp.NamesAt > v.catalog.Meta.Epoch {
 		resp.NamesAt = v.catalog.Meta.Epoch
 	}
-	list := listing{catalog: &v.catalog, scope: v.catalog.newScope(who, resp.NamesAt, v.catalog.Meta.Epoch), visible: v.catalog.newScope(who, v.catalog.Meta.Visible, v.catalog.Meta.Epoch)}
+	list := &listing{catalog: &v.catalog, scope: v.catalog.newScope(who, resp.NamesAt, v.catalog.Meta.Epoch), visible: v.catalog.newScope(who, v.catalog.Meta.Visible, v.catalog.Meta.Epoch)}
+	list.isBrief = req.Effort == wire.BeginRequest_BRIEF
 	limit := int(min(req.Limit, fold.MaxListed))
-	found, err := list.find(req, limit+1)
+	found, err := list.find(ctx, req, limit+1)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +57,7 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 			size += current.SizeVT()
 		}
 	}
+	resp.WorkUs = uint64(list.work.Microseconds())
 	resp.LagSeconds = list.visible.setWatermarks(resp.Repos, at)
 	resp.Mirrored = v.catalog.Mirrors.Describe(resp.Repos, at)
 	resp.Damaged = v.catalog.Damage.Among(resp.Repos, v.catalog.Meta.Visible)
@@ -94,22 +97,25 @@ type listing struct {
 	scope *scope
 	// visible is the same caller at the snapshot that a search would get.
 	visible *scope
+	// work is what going through the caller's reader lists is charged. isBrief bounds it.
+	work    time.Duration
+	isBrief bool
 }
 
-func (s listing) includes(repo uint32) bool { return s.scope.mayRead(repo) && s.visible.mayKnow(repo) }
+func (s *listing) includes(repo uint32) bool { return s.scope.mayRead(repo) && s.visible.mayKnow(repo) }
 
 // find returns the first repositories that a request lists. It returns at least as many as are wanted, or else all.
 //
 // A walk through the names takes longer for each hidden name that it passes. A caller who could choose where the walk
 // begins could work out hidden names from its time. So a prefix is looked for only among the caller's own repositories,
 // and gateways sign the places that lists go on from.
-func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]namedID, error) {
+func (s *listing) find(ctx context.Context, req *wire.ListReadableRequest, wanted int) ([]namedID, error) {
 	from, to := listedNames(req)
 	if bytes.Compare(from, to) >= 0 {
 		return nil, nil
 	}
 	if req.Prefix == "" && s.isListedByName() {
-		return s.mergeLists(req.Owner, from, to, wanted), nil
+		return s.mergeLists(ctx, req.Owner, from, to, wanted)
 	}
 	if req.Prefix == "" || s.scope.reader.Admin {
 		return s.readableBetween(req.Owner, from, to, wanted), nil
@@ -135,7 +141,7 @@ const AlwaysSorted = listGrowth * fold.MaxListed
 // Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
 // It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.
 // Only the walk's time tells of hidden names, so nobody walks who has few enough repositories to sort.
-func (s listing) readableBetween(owner string, from, to rows.Key, wanted int) []namedID {
+func (s *listing) readableBetween(owner string, from, to rows.Key, wanted int) []namedID {
 	for budget := max(AlwaysSorted, listGrowth*wanted); ; budget *= listGrowth {
 		if ids, ok := s.audienceRepos(owner, budget); ok {
 			return s.sortedBetween(ids, from, to)
@@ -147,7 +153,7 @@ func (s listing) readableBetween(owner string, from, to rows.Key, wanted int) []
 }
 
 // walkNames is not ok if it would have to read more than so many rows.
-func (s listing) walkNames(from, to rows.Key, wanted, budget int) (repos []namedID, ok bool) {
+func (s *listing) walkNames(from, to rows.Key, wanted, budget int) (repos []namedID, ok bool) {
 	for k, stamped := range s.catalog.Rows.Between(from, to) {
 		if budget == 0 {
 			return nil, false
@@ -166,7 +172,7 @@ func (s listing) walkNames(from, to rows.Key, wanted, budget int) (repos []named
 }
 
 // sortedBetween returns the given repositories whose names' keys are in a range, in the order of those keys.
-func (s listing) sortedBetween(ids []uint32, from, to rows.Key) (found []namedID) {
+func (s *listing) sortedBetween(ids []uint32, from, to rows.Key) (found []namedID) {
 	for _, id := range ids {
 		repo := s.catalog.Repos.Brief(id, s.scope.content)
 		if repo == nil {
@@ -183,7 +189,7 @@ func (s listing) sortedBetween(ids []uint32, from, to rows.Key) (found []namedID
 
 // audienceRepos returns all that the caller can read, and touches the rows of no others.
 // It is not ok for the admin, or if it would have to read more than so many rows.
-func (s listing) audienceRepos(owner string, budget int) (ids []uint32, ok bool) {
+func (s *listing) audienceRepos(owner string, budget int) (ids []uint32, ok bool) {
 	if s.scope.reader.Admin {
 		return nil, false
 	}
@@ -203,7 +209,7 @@ func (s listing) audienceRepos(owner string, budget int) (ids []uint32, ok bool)
 }
 
 // audienceRanges yields the ranges of keys of the caller's reader lists, and then of public repositories. An owner of "" is any.
-func (s listing) audienceRanges(owner string) iter.Seq2[rows.Key, rows.Key] {
+func (s *listing) audienceRanges(owner string) iter.Seq2[rows.Key, rows.Key] {
 	return func(yield func(from, to rows.Key) bool) {
 		under := func(prefix rows.Key) bool { return yield(prefix, prefix.End()) }
 		ownerID := s.catalog.Repos.OwnerID(owner)

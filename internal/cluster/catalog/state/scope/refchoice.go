@@ -28,6 +28,8 @@ type refChoice struct {
 	scope   *scope
 	// parents is the result of findParents.
 	parents *roaring.Bitmap
+	// grouped has the members of groups, if they are too many for each one's rows to be read.
+	grouped roaring.Bitmap
 	// selected and byTerm are for wire.RefScope.
 	selected *roaring.Bitmap
 	byTerm   []roaring.Bitmap
@@ -76,6 +78,13 @@ func (s *scope) chooseRefs() error {
 			break
 		}
 		c.considerRepo(parent)
+	}
+	// The others have no ref, and no default branch whose name the query asks about.
+	for id := range roaring.Values(roaring.AndNot(&c.grouped, c.parents)) {
+		if c.isTooMuch() {
+			break
+		}
+		c.consider(candidate{id: id, parent: id, owner: s.ownerOf(id)})
 	}
 	if c.isTooMuch() {
 		return api.Errorf(api.CodeTooManyRefs, "Narrow the query with repo: or org:. Without ref:, or with ref:HEAD, it searches all default branches.",

@@ -19,10 +19,16 @@ import (
 // stepsPerSeek is how many unwanted rows are stepped over before the rest of their group is skipped.
 const stepsPerSeek = int(cost.CatalogSeek / cost.CatalogStep)
 
-// findParents returns the repositories that a query's ref: terms choose from. They are the repositories that the query
-// singles out, and each repository of an allowed owner that has refs or whose default branch the query asks for by name.
+// mostSingledOut take half of cost.MostRefsWork, at two rows each.
+const mostSingledOut = 16_000
+
+// findParents returns the repositories that a query's ref: terms choose from. They are the repositories that the query singles
+// out, and each repository of an allowed owner or of a large group that has refs, or whose default branch the query asks for by name.
 func (c *refChoice) findParents() *roaring.Bitmap {
 	parents := c.scope.singledOut()
+	if parents.GetCardinality() > mostSingledOut {
+		c.setLargeGroupsAside(parents)
+	}
 	if !c.choosesByName() {
 		return parents
 	}
@@ -37,7 +43,43 @@ func (c *refChoice) findParents() *roaring.Bitmap {
 	return parents
 }
 
-// readableRanges yields the ranges of TableBranch or TableAudience that the caller could read at the snapshot, of the owners that the query allows.
+// setLargeGroupsAside moves the members of groups from the singled out repositories to c.grouped, but for those that the query names.
+func (c *refChoice) setLargeGroupsAside(singledOut *roaring.Bitmap) {
+	for _, term := range c.scope.terms {
+		if term.group != nil {
+			c.grouped.Or(term.group.members)
+		}
+	}
+	for i, term := range c.scope.terms {
+		if c.scope.query.Terms[i].Kind == query.Repo {
+			c.grouped.Remove(term.id)
+		}
+	}
+	singledOut.AndNot(&c.grouped)
+}
+
+// audiencesOfGrouped returns those that c.grouped had at the snapshot, and those of now that the caller can read.
+func (c *refChoice) audiencesOfGrouped() (words []access.Word) {
+	seen := roaring.New()
+	add := func(word access.Word) {
+		if word.IsOpening() {
+			word = access.Public(c.catalog.Table.Owner(word), 0)
+		}
+		if seen.CheckedAdd(word.Audience()) {
+			words = append(words, word)
+		}
+	}
+	for id := range roaring.Values(&c.grouped) {
+		c.work += cost.CatalogList
+		add(c.catalog.Table.Word(id, c.scope.content))
+		if now := c.catalog.Table.Word(id, c.scope.access); c.scope.reader.CanRead(now) {
+			add(now)
+		}
+	}
+	return words
+}
+
+// readableRanges yields the ranges of TableBranch or TableAudience that the caller could read at the snapshot, of the owners and the large groups that the query allows.
 func (c *refChoice) readableRanges(table byte) iter.Seq2[rows.Key, rows.Key] {
 	rowsOf := func(audience access.Word) rows.Key { return rows.In(table).ID(audience.Audience()) }
 	return func(yield func(from, to rows.Key) bool) {
@@ -51,6 +93,15 @@ func (c *refChoice) readableRanges(table byte) iter.Seq2[rows.Key, rows.Key] {
 		}
 		for audience := range c.otherAudiences(anyOwner) {
 			if prefix := rowsOf(audience); !yield(prefix, prefix.End()) {
+				return
+			}
+		}
+		if anyOwner {
+			return
+		}
+		for _, audience := range c.audiencesOfGrouped() {
+			isOfAllowedOwner := c.scope.allowsOwner(c.catalog.Table.Owner(audience))
+			if prefix := rowsOf(audience); !isOfAllowedOwner && !yield(prefix, prefix.End()) {
 				return
 			}
 		}

@@ -3,8 +3,10 @@ package scope
 import (
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audienceset"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/syncs"
@@ -26,35 +28,41 @@ func (s *scope) stale(at time.Time) *wire.Lag {
 // allowsOwner reports whether the query allows an owner's repositories, apart from any that it singles out.
 func (s *scope) allowsOwner(owner uint32) bool { return !s.hasNames || s.namesAllow(repos.NoID, owner) }
 
+// selectionOf returns the groups that a reader can read, and that the query allows, apart from what it singles out.
+func (s *scope) selectionOf(reader access.Reader) *audienceset.Selection {
+	selection := &audienceset.Selection{Reader: reader, AllBut: s.allowsOwner(repos.NoID)}
+	for i, term := range s.terms {
+		if s.query.Terms[i].Kind == query.Org && s.allowsOwner(term.id) != selection.AllBut {
+			selection.Owners.Add(term.id)
+		}
+	}
+	return selection
+}
+
 // staleReport shows a scope to package syncs, and collects the repositories that are furthest behind.
 type staleReport struct {
 	scope *scope
 	worst furthestBehind
 }
 
-func (r *staleReport) Readers() (then, now access.Reader) { return r.scope.then, r.scope.reader }
+func (r *staleReport) Selection() *audienceset.Selection {
+	reader := r.scope.reader
+	if reader.Lists != r.scope.then.Lists {
+		reader.Lists = roaring.And(reader.Lists, r.scope.then.Lists)
+	}
+	return r.scope.selectionOf(reader)
+}
 
 func (r *staleReport) Includes(repo uint32) bool {
 	return r.scope.mayKnow(repo) && r.scope.allowsRepo(repo)
-}
-
-func (r *staleReport) AllowsOwner(owner uint32) bool { return r.scope.allowsOwner(owner) }
-
-func (r *staleReport) NamedOwners() (owners []uint32) {
-	for i, term := range r.scope.terms {
-		if r.scope.query.Terms[i].Kind == query.Org {
-			owners = append(owners, term.id)
-		}
-	}
-	return owners
 }
 
 func (r *staleReport) Exceptions() []uint32 {
 	return append(r.scope.catalog.Table.ChangedAfter(r.scope.content), r.scope.singledOut().ToArray()...)
 }
 
-func (r *staleReport) NoteStale(repo uint32, age time.Duration) {
-	r.worst.add(behind{repo: repo, age: age})
+func (r *staleReport) NoteStale(repo uint32, age time.Duration) bool {
+	return r.worst.add(behind{repo: repo, age: age})
 }
 
 // The status names a few failures of each of the first syncs that are in trouble. ListSyncs has the rest.

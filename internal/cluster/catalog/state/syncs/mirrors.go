@@ -2,12 +2,12 @@ package syncs
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audienceset"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
@@ -33,6 +33,10 @@ type Index struct {
 	// reporting has the syncs that have a report, sorted by name.
 	reporting []*mirror
 	members   map[uint32]member
+	// freshUntilMs is the earliest of the syncs'.
+	freshUntilMs int64
+	// changed has the syncs whose failed and freshUntilMs are out of date. It is empty while mu is free.
+	changed map[*mirror]bool
 }
 
 // mirror is one sync.
@@ -42,21 +46,24 @@ type mirror struct {
 	report  *wire.Sync
 	failing map[uint32]*wire.SyncFailure
 	// all and public are grouped by owner, and private by reader list.
-	all, public, private groups
+	all, public, private audienceset.Groups
+	failed               failures
+	// freshUntilMs is the last time at which none of its repositories is stale.
+	freshUntilMs int64
+}
+
+// failures numbers the failing repositories of a sync in the order in which they become stale.
+type failures struct {
+	list    []*wire.SyncFailure
+	numbers map[uint32]uint32
+	// places has the numbers.
+	places audienceset.Set
 }
 
 // member says in which groups a repository is.
 type member struct {
-	of    *mirror
-	owner uint32
-	word  access.Word
-}
-
-// groups is a set of repositories, divided by some key.
-type groups struct {
-	keys  roaring.Bitmap
-	repos map[uint32]*roaring.Bitmap
-	size  int
+	of *mirror
+	audienceset.Place
 }
 
 // mirrorEdit gives a repository to a sync, or to none. Without a repository, it sets or deletes the sync's report.
@@ -68,7 +75,7 @@ type mirrorEdit struct {
 
 // Load builds the index from the stored rows. The access table must be loaded already.
 func Load(r *rows.Reader, table *access.Table) *Index {
-	all := &Index{table: table, byName: map[string]*mirror{}, members: map[uint32]member{}}
+	all := &Index{table: table, byName: map[string]*mirror{}, members: map[uint32]member{}, changed: map[*mirror]bool{}}
 	for _, value := range r.Under(rows.In(rows.TableSync)) {
 		report := &wire.Sync{}
 		r.Decode(value, report)
@@ -77,6 +84,7 @@ func Load(r *rows.Reader, table *access.Table) *Index {
 	for k, sync := range r.Under(rows.In(rows.TableSyncOf)) {
 		all.assign(rows.ReadID(k), string(sync))
 	}
+	all.settle()
 	return all
 }
 
@@ -99,6 +107,51 @@ func (all *Index) apply(edits []mirrorEdit, changes []*wire.AccessChange) {
 			all.assign(change.Repo, was.of.name)
 		}
 	}
+	all.settle()
+}
+
+// settle brings the changed syncs up to date.
+func (all *Index) settle() {
+	if len(all.changed) == 0 {
+		return
+	}
+	for m := range all.changed {
+		all.sortFailures(m)
+	}
+	clear(all.changed)
+	all.freshUntilMs = math.MaxInt64
+	for _, m := range all.reporting {
+		all.freshUntilMs = min(all.freshUntilMs, m.freshUntilMs)
+	}
+}
+
+func (all *Index) sortFailures(m *mirror) {
+	m.failed, m.freshUntilMs = failures{numbers: map[uint32]uint32{}}, math.MaxInt64
+	if m.report == nil || m.all.Size == 0 {
+		return
+	}
+	for repo, failure := range m.failing {
+		if all.members[repo].of == m {
+			m.failed.list = append(m.failed.list, failure)
+		}
+	}
+	slices.SortFunc(m.failed.list, func(a, b *wire.SyncFailure) int {
+		return cmp.Or(cmp.Compare(uncheckedSince(m.report, a.CheckedMs), uncheckedSince(m.report, b.CheckedMs)), cmp.Compare(a.Repo, b.Repo))
+	})
+	oldest := uncheckedSince(m.report, m.report.CheckedMs)
+	for i, failure := range m.failed.list {
+		m.failed.numbers[failure.Repo] = uint32(i)
+		m.failed.places.Add(uint32(i), all.members[failure.Repo].Place)
+		oldest = min(oldest, uncheckedSince(m.report, failure.CheckedMs))
+	}
+	m.freshUntilMs = oldest + m.report.StaleAfterMs
+}
+
+// noteMoved follows a repository's entering or leaving one of a sync's groups.
+func (all *Index) noteMoved(m *mirror, repo uint32) {
+	if m.failing[repo] != nil || m.all.Size <= 1 {
+		all.changed[m] = true
+	}
 }
 
 func (all *Index) named(name string) *mirror {
@@ -109,13 +162,14 @@ func (all *Index) named(name string) *mirror {
 }
 
 func (all *Index) dropIfUnused(m *mirror) {
-	if m.report == nil && m.all.size == 0 {
+	if m.report == nil && m.all.Size == 0 {
 		delete(all.byName, m.name)
 	}
 }
 
 func (all *Index) setReport(name string, report *wire.Sync) {
 	m := all.named(name)
+	all.changed[m] = true
 	m.report, m.failing = report, map[uint32]*wire.SyncFailure{}
 	for _, failure := range report.GetFailing() {
 		m.failing[failure.Repo] = cmp.Or(m.failing[failure.Repo], failure)
@@ -133,51 +187,25 @@ func (all *Index) setReport(name string, report *wire.Sync) {
 // assign files a repository under a sync, by its newest Word. A name of "" is no sync.
 func (all *Index) assign(repo uint32, name string) {
 	if was, isMember := all.members[repo]; isMember {
-		was.regroup(repo, (*groups).remove)
+		was.regroup(repo, (*audienceset.Groups).Remove)
+		all.noteMoved(was.of, repo)
 		delete(all.members, repo)
 		all.dropIfUnused(was.of)
 	}
 	if word := all.table.Word(repo, rows.Now); name != "" && word != 0 {
-		all.members[repo] = member{of: all.named(name), owner: all.table.Owner(word), word: word}
-		all.members[repo].regroup(repo, (*groups).add)
+		all.members[repo] = member{all.named(name), audienceset.Place{Word: word, Owner: all.table.Owner(word)}}
+		all.members[repo].regroup(repo, (*audienceset.Groups).Add)
+		all.noteMoved(all.members[repo].of, repo)
 	}
 }
 
-func (m member) regroup(repo uint32, change func(g *groups, key, repo uint32)) {
-	change(&m.of.all, m.owner, repo)
-	if m.word.IsPublic() || m.word.IsOpening() {
-		change(&m.of.public, m.owner, repo)
+func (m member) regroup(repo uint32, change func(g *audienceset.Groups, key, repo uint32)) {
+	change(&m.of.all, m.Owner, repo)
+	if m.IsOpen() {
+		change(&m.of.public, m.Owner, repo)
 	} else {
-		change(&m.of.private, m.word.List(), repo)
+		change(&m.of.private, m.Word.List(), repo)
 	}
-}
-
-func (g *groups) add(key, repo uint32) {
-	if g.repos == nil {
-		g.repos = map[uint32]*roaring.Bitmap{}
-	}
-	if g.repos[key] == nil {
-		g.keys.Add(key)
-		g.repos[key] = roaring.New()
-	}
-	g.repos[key].Add(repo)
-	g.size++
-}
-
-func (g *groups) remove(key, repo uint32) {
-	g.repos[key].Remove(repo)
-	g.size--
-	if g.repos[key].IsEmpty() {
-		g.keys.Remove(key)
-		delete(g.repos, key)
-	}
-}
-
-func (g *groups) sizeOf(key uint32) int {
-	if g.repos[key] == nil {
-		return 0
-	}
-	return int(g.repos[key].GetCardinality())
 }
 
 // uncheckedSince returns when a repository was last checked. If it never was, that counts from its sync's first report.
