@@ -33,6 +33,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [After a second without reports, the status showed no shard and no content](status-showed-no-shard-after-a-stall.md)
 - [An import passed the bound on the backlog, and held up every other owner](import-passed-the-bound-on-the-backlog.md)
 - [Failing mirrors slowed every search, and the log](failing-mirrors-slowed-every-search.md)
+- [Histories that awaited their pushes stopped every search of history](unpushed-histories-stopped-history-searches.md)
 - [One glob took half a gigabyte](a-glob-took-half-a-gigabyte.md)
 - [GitHub's links overflowed a proxy's buffer, or led to plain HTTP](githubs-links-were-too-long-or-plain.md)
 - [GitHub's API misread lines of YAML, escapes and repeated qualifiers](githubs-api-misread-queries.md)

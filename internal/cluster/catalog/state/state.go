@@ -20,6 +20,7 @@
 //	refiling, embargo     when a change of access reaches new readers
 //	audiences             access words, and the indexes by who may read
 //	syncs                 the reports of syncs
+//	awaited               the histories that are withheld or trail, in memory
 //	scope                 what one caller may see of one snapshot
 //
 // This package sets the order of an entry's steps, and has the commands that change several packages' tables at once:
@@ -39,6 +40,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/awaited"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/checkpoints"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
@@ -78,6 +80,7 @@ type State struct {
 	lists     *readerlists.Cache
 	teamCache *identity.TeamCache
 	mirrors   *syncs.Index
+	awaited   *awaited.Index
 	newest    atomic.Pointer[edition]
 
 	// open is held for reading by all who use the database.
@@ -147,6 +150,7 @@ func (s *State) load() error {
 	s.mirrors, s.floors, s.pushes = syncs.Load(r, s.table), checkpoints.LoadFloors(r), pushqueue.Load(r)
 	m := moment{meta: meta, layout: placement.Load(r, meta), embargoes: embargo.Load(r), refilings: refiling.Load(r), damage: damage.Load(r), changes: repos.NewChangeLog(meta.Epoch)}
 	m.spread = loadSpread(r)
+	s.awaited = awaited.Load(r, new(repos.NewView(r, meta, m.changes)), meta, s.table)
 	if r.Err() == nil {
 		s.issue(m)
 	}
@@ -209,6 +213,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	t := s.begin(entry, batch, date(time.UnixMilli(batch.TimeMs)))
 	defer t.rows.Close()
 	results := t.fold()
+	histories := s.awaited.EditsOf(t.entry, &t.repos.View)
 	s.rowsRead += t.rows.Reads()
 	if t.rows.Err() != nil || s.damaged.Load() {
 		s.damaged.Store(true)
@@ -220,6 +225,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	}
 	s.census.Apply(t.entry.Update)
 	t.syncs.Publish(s.mirrors)
+	s.awaited.Apply(t.entry, histories)
 	t.lists.Publish()
 	s.teamCache.Apply(entry.Epoch, t.rows.WrittenKeys())
 	s.issue(t.moment())

@@ -13,10 +13,11 @@ import (
 
 // sharedTables lists the tables that a package names though another owns them.
 var sharedTables = map[string][]string{
-	"rows":        {"TableMembership"},                                                             // Its history has a horizon of its own.
-	"scope":       {"TableName", "TableAudience", "TableBranch", "TableWithheld", "TableTrailing"}, // It scans these indexes, and has no Writer.
-	"lineage":     {"TableUpdate"},                                                                 // It reads the entries' hashes.
-	"checkpoints": {"TableUpdate"},                                                                 // It drops the pushes that no shard needs from old updates.
+	"rows":        {"TableMembership"},                             // Its history has a horizon of its own.
+	"scope":       {"TableName", "TableAudience", "TableBranch"},   // It scans these indexes, and has no Writer.
+	"awaited":     {"TableWithheld", "TableTrailing", "TableRepo"}, // It indexes them in memory.
+	"lineage":     {"TableUpdate"},                                 // It reads the entries' hashes.
+	"checkpoints": {"TableUpdate"},                                 // It drops the pushes that no shard needs from old updates.
 }
 
 func TestOnlyItsOwnerNamesATable(t *testing.T) {

@@ -127,7 +127,7 @@ func (v *View) bind(meta *wire.Meta) {
 	v.Refilings = refiling.NewView(meta, e.refilings, s.table, &v.Repos, &v.lists)
 	v.embargoes = embargo.NewView(e.embargoes)
 	v.Search = scope.NewView(scope.Sources{
-		Rows: r, Meta: meta, Issued: e.issued, Backlog: v.backlog, PushRates: e.pushRates, Memo: &e.memo, Table: s.table, Census: s.census, Mirrors: s.mirrors,
+		Rows: r, Meta: meta, Issued: e.issued, Backlog: v.backlog, PushRates: e.pushRates, Memo: &e.memo, Table: s.table, Census: s.census, Mirrors: s.mirrors, Awaited: s.awaited,
 		Lineage: &v.Lineage, Identity: &v.Identity, Lists: &v.lists, Repos: &v.Repos,
 		Damage: &v.Damage, Refilings: &v.Refilings, Embargoes: &v.embargoes, Spread: e.spreadAt(meta),
 	})

@@ -98,12 +98,17 @@ func workOfEachKind(t *testing.T, h *history) map[string]work {
 	}
 	for _, text := range []string{
 		"x", "x repo:o/r", "x repo:o/typo", "x org:o", "x -org:o", "x repo:o/*", "x topic:pay", "x ref:v1 org:o", "x ref:v1 repo:o/*", "x ref:HEAD",
+		"x type:diff", "x type:diff org:o", "x type:diff -org:o", "x type:diff repo:o/r", "x type:diff repo:o/*",
 	} {
 		q, err := query.Parse(text)
 		require.NoError(t, err)
 		reads[text] = func(v *View) (any, error) {
 			return v.Search.Begin(&wire.BeginRequest{Credentials: ann, Query: text, Effort: wire.BeginRequest_BRIEF}, q, at)
 		}
+	}
+	reads["a watch's events"] = func(v *View) (any, error) {
+		q, _ := query.Parse("x type:diff")
+		return v.Search.Begin(&wire.BeginRequest{Credentials: ann, Query: q.Source, ForWatch: true}, q, at)
 	}
 	works := map[string]work{}
 	for name, read := range reads {

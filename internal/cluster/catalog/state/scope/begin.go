@@ -77,7 +77,10 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return nil, err
 	}
 	ofRepos := s
-	s, view.OfHistories = s.ofHistories(), q.History
+	if s, err = s.ofHistories(); err != nil {
+		return nil, err
+	}
+	view.OfHistories = q.History
 	ranker, opening := s.ranker()
 	view.Reader, view.Opening, view.Withheld, view.Filed = encodeCaller(ranker), opening, s.withheld, s.filed
 	if s.content != s.access {
@@ -153,7 +156,10 @@ func (s *scope) widen(later *wire.BeginResponse, q *query.Query, effort wire.Beg
 	if err := s.resolve(q, effort); err != nil {
 		return err
 	}
-	s = s.ofHistories()
+	s, err := s.ofHistories()
+	if err != nil {
+		return err
+	}
 	if q.HasRefs() {
 		if err := s.chooseRefs(); err != nil {
 			return err

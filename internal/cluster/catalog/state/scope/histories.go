@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -12,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/patch"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/awaited"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/search/query"
@@ -20,9 +20,12 @@ import (
 
 // histories is what a scope has because its query has type:diff.
 type histories struct {
-	// named is a superset of the histories in scope, or nil if the query doesn't confine them to a few.
-	named *roaring.Bitmap
-	// withheld lists those that are in scope, that the caller may know of, and that no search of the snapshot may show.
+	// alone has those whose rows are read: the ones that the query confines itself to, or else those that have changed since
+	// the snapshot. indexed has the others.
+	alone   *roaring.Bitmap
+	indexed indexedHistories
+	// withheld lists, in order, those that are in scope, that the caller may know of, and that no search of the snapshot
+	// may show. Of the indexed ones that have no patches, it has only the first.
 	withheld []uint32
 	// damaged is the same for those that have lost data.
 	damaged []uint32
@@ -34,9 +37,9 @@ type histories struct {
 
 // ofHistories takes a resolved scope. For a query with type:diff, it returns one in which each name stands for the histories
 // of its repositories. From there on a history is any repository, to this package and to shards. One that the caller can't read counts as none.
-func (s *scope) ofHistories() *scope {
+func (s *scope) ofHistories() (*scope, error) {
 	if !s.query.History {
-		return s
+		return s, nil
 	}
 	own := new(*s)
 	own.terms, own.histories = slices.Clone(s.terms), &histories{}
@@ -51,14 +54,28 @@ func (s *scope) ofHistories() *scope {
 				own.addTo(&own.terms[i], then)
 			}
 		case query.Group:
+			if err := own.chargeHistories(term.group.members.GetCardinality()+term.group.newer.GetCardinality(), cost.CatalogRow); err != nil {
+				return nil, err
+			}
 			own.terms[i] = own.termOfGroup(own.historiesOfGroup(term.group))
 		}
 	}
 	if s.query.Requires(func(i int) bool { return s.query.Terms[i].Kind == query.Repo }) {
-		own.histories.named = own.singledOut()
+		own.histories.alone = own.singledOut()
+	} else if err := own.takeIndexedHistories(); err != nil {
+		return nil, err
 	}
 	own.withholdHistories()
-	return own
+	return own, nil
+}
+
+// chargeHistories comes before some work for each of so many. No query is refused for that work, but a brief call leaves it to a long one.
+func (s *scope) chargeHistories(count uint64, each time.Duration) error {
+	s.groupsWork += time.Duration(count) * each
+	if s.mostWork < cost.MostRefsWork && s.groupsWork > s.mostWork {
+		return api.Errorf(api.CodeTooBroad, "Narrow it with repo: or org:.", "the query's histories take more than brief work")
+	}
+	return nil
 }
 
 // historyOf returns a repository's history that the caller could read at the snapshot, and a readable one that is newer. Either may be 0.
@@ -87,7 +104,6 @@ func (s *scope) historyOfRepo(repo namedTerm) (named namedTerm) {
 func (s *scope) historiesOfGroup(of *group) *group {
 	found := &group{members: roaring.New(), newer: roaring.New()}
 	for repo := range roaring.Values(roaring.Or(of.members, of.newer)) {
-		s.groupsWork += cost.CatalogRow
 		then, newer := s.historyOf(repo)
 		found.members.Add(then)
 		found.newer.Add(newer)
@@ -97,25 +113,12 @@ func (s *scope) historiesOfGroup(of *group) *group {
 	return found
 }
 
-// listedHistories yields the rows that a table has for the histories in scope, as they are stored.
-func (s *scope) listedHistories(table byte) iter.Seq2[uint32, []byte] {
+// listedHistories yields the rows that those of histories.alone have under some keys, as they are stored.
+func (s *scope) listedHistories(keyOf func(uint32) rows.Key) iter.Seq2[uint32, []byte] {
 	return func(yield func(uint32, []byte) bool) {
-		if named := s.histories.named; named != nil {
-			for id := range roaring.Values(named) {
-				stamped, exists := s.catalog.Rows.Bytes(rows.In(table).ID(id))
-				if exists && s.isInScope(id) && !yield(id, stamped) {
-					return
-				}
-			}
-			return
-		}
-		for k, stamped := range s.catalog.Rows.Under(rows.In(table)) {
-			id := rows.ReadID(k)
-			if !s.couldRead(id) && !s.mayKnow(id) {
-				continue
-			}
-			s.groupsWork += cost.CatalogStep
-			if s.isInScope(id) && !yield(id, stamped) {
+		for id := range roaring.Values(s.histories.alone) {
+			stamped, exists := s.catalog.Rows.Bytes(keyOf(id))
+			if exists && s.isInScope(id) && !yield(id, stamped) {
 				return
 			}
 		}
@@ -126,7 +129,7 @@ func (s *scope) listedHistories(table byte) iter.Seq2[uint32, []byte] {
 // So a rewrite holds from its acknowledgement, which comes before it is visible, and for every earlier snapshot too.
 func (s *scope) withholdHistories() {
 	s.histories.embargoed, s.withheld = s.withheld, slices.Clone(s.withheld)
-	for id, stamped := range s.listedHistories(rows.TableWithheld) {
+	for id, stamped := range s.listedHistories(repos.WithheldKey) {
 		if s.isClearedBy(stamped) {
 			continue
 		}
@@ -135,17 +138,22 @@ func (s *scope) withholdHistories() {
 			continue
 		}
 		switch s.branchOf(id) {
-		case withCommits:
+		case awaited.WithCommits:
 			s.histories.withheld = append(s.histories.withheld, id)
-		case plainFolder:
+		case awaited.PlainFolder:
 			s.histories.ofFolders++
 		}
 	}
+	indexed := &s.histories.indexed
+	s.withheld = slices.AppendSeq(s.withheld, roaring.Values(&indexed.withPatches))
+	s.histories.withheld = slices.AppendSeq(s.histories.withheld, roaring.Values(&indexed.listed))
+	s.histories.ofFolders += indexed.ofFolders
+	slices.Sort(s.histories.withheld)
 	slices.Sort(s.withheld)
 	s.withheld = slices.Compact(s.withheld)
 }
 
-// isClearedBy takes a history's stored row of TableWithheld, and reports whether it has been clear since the snapshot.
+// isClearedBy takes a history's stored row under repos.WithheldKey, and reports whether it has been clear since the snapshot.
 func (vp *viewpoint) isClearedBy(stamped []byte) bool {
 	return len(stamped) == rows.StampLen && rows.WrittenAt(stamped) <= vp.content
 }
@@ -159,30 +167,11 @@ func (vp *viewpoint) isRewritten(id uint32) bool {
 	return exists && !vp.isClearedBy(stamped)
 }
 
-// branchKind says whether a push of a history is to be expected. An answer lacks nothing of one whose branch is blank, or a plain folder.
-type branchKind int
-
-const (
-	blankBranch branchKind = iota
-	plainFolder
-	withCommits
-)
-
 // branchOf returns the greater of the kinds that a history's branch has at the snapshot, and now.
-func (s *scope) branchOf(history uint32) branchKind {
+func (s *scope) branchOf(history uint32) awaited.Branch {
 	s.groupsWork += cost.CatalogRow
 	parent := s.catalog.Repos.Brief(history, rows.Now).GetParent()
-	return max(kindOf(s.catalog.Repos.Brief(parent, rows.Now).GetAcknowledged()), kindOf(s.catalog.Repos.Brief(parent, s.content).GetIndexed()))
-}
-
-func kindOf(commit *wire.Commit) branchKind {
-	switch {
-	case commit == nil, commit.Id == api.NoCommit && len(commit.Tree) == 0:
-		return blankBranch
-	case strings.HasPrefix(commit.Id, api.FolderCommit):
-		return plainFolder
-	}
-	return withCommits
+	return max(awaited.BranchAt(s.catalog.Repos.Brief(parent, rows.Now).GetAcknowledged()), awaited.BranchAt(s.catalog.Repos.Brief(parent, s.content).GetIndexed()))
 }
 
 // rankByWithheldSince lets the histories that have been withheld since a search's first page go on ordering its results, as
@@ -193,6 +182,9 @@ func (s *scope) rankByWithheldSince(view *wire.View, head uint64) error {
 	}
 	since := roaring.New()
 	for _, id := range s.histories.withheld {
+		if !s.histories.alone.Contains(id) {
+			continue // It was withheld at the snapshot already.
+		}
 		then := s.catalog.Repos.Brief(id, s.content)
 		wasShown := then != nil && repos.IsUpToRewrites(then, then.Indexed) && then.Rewrites == s.catalog.Repos.Brief(id, head).GetRewrites()
 		if wasShown && !slices.Contains(s.histories.embargoed, id) && !slices.Contains(s.histories.damaged, id) {
@@ -254,23 +246,30 @@ func nameOfParent(name string) string {
 }
 
 // trailingHistories returns since when each history that concerns the caller has lacked a commit of its branch.
-func (s *scope) trailingHistories() map[uint32]time.Time {
+// If they are very many, it only counts some that have done so for long.
+func (s *scope) trailingHistories() (since map[uint32]time.Time, others uint32) {
 	if s.histories == nil {
-		return nil
+		return nil, 0
 	}
-	since := map[uint32]time.Time{}
-	for id, stamped := range s.listedHistories(rows.TableTrailing) {
+	since = map[uint32]time.Time{}
+	note := func(id uint32, from awaited.Since) {
+		since[id] = s.catalog.acceptedAt(time.UnixMilli(from.Ms), min(from.AgeUs, s.catalog.Meta.AgeUs))
+	}
+	for id, from := range s.histories.indexed.trailing {
+		note(id, from)
+	}
+	for id, stamped := range s.listedHistories(repos.TrailingKey) {
 		value := s.catalog.Rows.Version(repos.TrailingKey(id), stamped, s.content)
 		if len(value) == 0 {
 			value = stamped[rows.StampLen:]
 		}
-		if len(value) > 0 && s.mayKnow(id) && s.branchOf(id) == withCommits {
+		if len(value) > 0 && s.mayKnow(id) && s.branchOf(id) == awaited.WithCommits {
 			row := &wire.Trailing{}
 			s.catalog.Rows.Decode(value, row)
-			since[id] = s.catalog.acceptedAt(time.UnixMilli(row.SinceMs), min(row.SinceAgeUs, s.catalog.Meta.AgeUs))
+			note(id, awaited.Since{Ms: row.SinceMs, AgeUs: row.SinceAgeUs})
 		}
 	}
-	return since
+	return since, s.histories.indexed.otherTrailing
 }
 
 // addHistoryState completes a repository's current row, and hides its setting from a caller who can't read the history.

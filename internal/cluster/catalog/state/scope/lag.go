@@ -110,7 +110,8 @@ func (s *scope) lag(at time.Time) *wire.Lag {
 			report(behind{repo: repo.id, age: age, newer: repo.newer})
 		}
 	}
-	trailing := s.trailingHistories()
+	trailing, others := s.trailingHistories()
+	lag.Repos += others
 	for repo := range s.catalog.waiting(s.content) {
 		if since, trails := trailing[repo.id]; trails {
 			if since.Before(repo.since) { // It is later if the snapshot lacks an earlier commit too.

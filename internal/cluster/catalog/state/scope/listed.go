@@ -27,14 +27,19 @@ func byName(a, b namedID) int { return bytes.Compare(a.name, b.name) }
 
 // listsToRead returns the caller's reader lists that are an owner's, or all for "". It charges a seek for each.
 func (s *listing) listsToRead(owner string) ([]uint32, error) {
-	if err := s.charge(time.Duration(s.scope.then.Lists.GetCardinality()) * cost.CatalogList); err != nil {
+	all := s.scope.then.Lists
+	each := cost.CatalogSeek
+	if owner != "" {
+		each = cost.CatalogList
+	}
+	if err := s.charge(time.Duration(all.GetCardinality()) * each); err != nil {
 		return nil, err
 	}
-	lists := s.scope.then.Lists.ToArray()
-	if owner != "" {
-		ownerID := s.catalog.Repos.OwnerID(owner)
-		lists = slices.DeleteFunc(lists, func(list uint32) bool { return s.catalog.Table.Owner(access.Private(list)) != ownerID })
+	if owner == "" {
+		return all.ToArray(), nil
 	}
+	ownerID := s.catalog.Repos.OwnerID(owner)
+	lists := slices.DeleteFunc(all.ToArray(), func(list uint32) bool { return s.catalog.Table.Owner(access.Private(list)) != ownerID })
 	return lists, s.charge(time.Duration(len(lists)) * cost.CatalogSeek)
 }
 

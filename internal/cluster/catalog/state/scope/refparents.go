@@ -158,7 +158,7 @@ func (c *refChoice) walkBranches(from, to rows.Key, parents *roaring.Bitmap) (ne
 	wanted, passed := false, 0
 	for k, stamped := range c.catalog.Rows.Between(from, to) {
 		own, branch, repo := audiences.SplitBranchKey(k)
-		if !c.couldChooseFrom(repo) || len(stamped) == rows.StampLen && len(c.catalog.Rows.Version(k, stamped, c.scope.content)) == 0 {
+		if !c.scope.mayMeet(repo) || len(stamped) == rows.StampLen && len(c.catalog.Rows.Version(k, stamped, c.scope.content)) == 0 {
 			continue // It has lately left this audience or this name.
 		}
 		if !bytes.Equal(own, group) {
@@ -177,10 +177,6 @@ func (c *refChoice) walkBranches(from, to rows.Key, parents *roaring.Bitmap) (ne
 		}
 	}
 	return nil
-}
-
-func (c *refChoice) couldChooseFrom(repo uint32) bool {
-	return c.scope.couldRead(repo) || c.scope.mayKnow(repo)
 }
 
 // wantsBranch reports whether the query chooses from the repositories that are listed under a branch's name.

@@ -78,7 +78,7 @@ func (v *Sources) newScope(who identity.Caller, content, access uint64) *scope {
 
 func (s *scope) withholds(repo uint32) bool {
 	_, found := slices.BinarySearch(s.withheld, repo)
-	return found
+	return found || s.histories != nil && s.histories.indexed.withheld.Contains(repo)
 }
 
 // resolve looks a query's names up at the content epoch, so that they mean the same on every page.

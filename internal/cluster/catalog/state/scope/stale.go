@@ -3,9 +3,6 @@ package scope
 import (
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audienceset"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
@@ -46,11 +43,7 @@ type staleReport struct {
 }
 
 func (r *staleReport) Selection() *audienceset.Selection {
-	reader := r.scope.reader
-	if reader.Lists != r.scope.then.Lists {
-		reader.Lists = roaring.And(reader.Lists, r.scope.then.Lists)
-	}
-	return r.scope.selectionOf(reader)
+	return r.scope.selectionOf(r.scope.readerThenAndNow())
 }
 
 func (r *staleReport) Includes(repo uint32) bool {
@@ -100,8 +93,10 @@ func (v *View) Mirrors(at time.Time) *wire.MirrorStatus {
 			summary.FailingSyncs++
 		}
 		if (fails || status.StaleRepos > 0) && len(summary.Troubled) < syncsInStatus {
-			status.Sync = proto.CloneOf(report)
-			status.Sync.Failing = status.Sync.Failing[:min(len(report.Failing), failuresInStatus)]
+			status.Sync = &wire.Sync{
+				Name: report.Name, Source: report.Source, StaleAfterMs: report.StaleAfterMs, CheckedMs: report.CheckedMs, Error: report.Error,
+				BeganMs: report.BeganMs, ReportedMs: report.ReportedMs, Failing: report.Failing[:min(len(report.Failing), failuresInStatus)],
+			}
 			summary.Troubled = append(summary.Troubled, status)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/awaited"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
@@ -35,10 +36,11 @@ type Sources struct {
 	Spread    sharding.Spread
 	// Memo is shared by all readers of this epoch.
 	Memo *Memo
-	// Table, Census and Mirrors may be ahead of this epoch.
+	// Table, Census, Mirrors and Awaited may be ahead of this epoch.
 	Table   *access.Table
 	Census  *audiences.Census
 	Mirrors *syncs.Index
+	Awaited *awaited.Index
 
 	Lineage   *lineage.View
 	Identity  *identity.View

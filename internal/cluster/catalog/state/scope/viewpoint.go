@@ -1,6 +1,8 @@
 package scope
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 )
@@ -58,4 +60,12 @@ func (vp *viewpoint) ownerOf(repo uint32) uint32 {
 		word = vp.wordOfNew(repo)
 	}
 	return vp.catalog.Table.Owner(word)
+}
+
+// readerThenAndNow returns the rights that the caller had at the snapshot, and still has.
+func (vp *viewpoint) readerThenAndNow() access.Reader {
+	if vp.reader.Lists == vp.then.Lists {
+		return vp.reader
+	}
+	return access.Reader{Admin: vp.reader.Admin, Lists: roaring.And(vp.reader.Lists, vp.then.Lists)}
 }
