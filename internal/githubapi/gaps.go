@@ -46,7 +46,7 @@ func (r request) checkWhole(answer *api.SearchResponse, found *page) error {
 	case has(api.ReasonDamaged):
 		return r.errLasting(leavingOut(answer.Damaged), "%s damaged, and can't be searched", english.Plural(answer.DamagedRepos, "repository in scope is", "repositories in scope are"))
 	case has(api.ReasonOversizedFiles):
-		return r.errLasting(notOversized, "%s too large to be searched whole", english.Plural(answer.OversizedFiles, "file in scope is", "files in scope are"))
+		return r.errLasting(notOversized, "%s too large to be searched whole, in bytes or in definitions", english.Plural(answer.OversizedFiles, "file in scope is", "files in scope are"))
 	case gap != "":
 		return r.errLasting(leavingOut(answer.Withheld), "a part of the scope can't be searched (%s)", gap)
 	case found.lacksLines, found.file.isCut && found.file.end < found.end:

@@ -52,6 +52,7 @@ func translate(typed string, isGh bool) (string, error) {
 	for _, t := range parsed.Tokens[:len(parsed.Tokens)-1] {
 		next := term{Token: t, text: parsed.Source[t.At:t.End], space: parsed.Source[end:t.At]}
 		if t.Kind == query.TokenTerm {
+			tr.joinNot(&next)
 			if err := tr.read(&next); err != nil {
 				return "", err
 			}
@@ -59,6 +60,16 @@ func translate(typed string, isGh bool) (string, error) {
 		tr.terms, end = append(tr.terms, next), t.End
 	}
 	return tr.write(), nil
+}
+
+// joinNot makes NOT and a filter one term, as if that had a minus, so that both forms mean the same.
+func (tr *translation) joinNot(t *term) {
+	last := len(tr.terms) - 1
+	isFilter := t.isFilter() || t.IsWord() && gitHubQualifier.MatchString(t.text)
+	if isFilter && isAt(tr.terms, last, query.TokenNot) && !strings.HasPrefix(t.text, "-") {
+		t.text, t.space, t.Negated, t.At = "-"+t.text, tr.terms[last].space, true, t.At-1
+		tr.terms = tr.terms[:last]
+	}
 }
 
 // read rewrites a term, but for the place in which text is looked for.

@@ -28,7 +28,7 @@ var translations = map[string]string{
 	`std::vector in:: size:`:               `content:"std::vector" content:"in::" content:"size:"`,
 	`x repo:a/b repo:a/c user:d -repo:d/e`: `content:"x" (repo:a/b OR repo:a/c OR user:d) -repo:d/e`,
 	`repo:a/b x org:c topic:go`:            `content:"x" (repo:a/b OR org:c) topic:go`,
-	`x NOT repo:a/b org:a`:                 `content:"x" NOT repo:a/b org:a`,
+	`x NOT repo:a/b org:a`:                 `content:"x" -repo:a/b org:a`,
 	`x OR y language:go repo:a/b`:          `( content:"x" OR content:"y" ) language:go repo:a/b`,
 	`x repo:a/b OR y repo:a/c`:             `content:"x" repo:a/b OR content:"y" repo:a/c`,
 	`repo:a/b x OR repo:a/c y`:             `repo:a/b content:"x" OR repo:a/c content:"y"`,
@@ -44,6 +44,9 @@ var translations = map[string]string{
 	`b path:src OR a repo:a/x org:c`:       `content:"b" path:src OR content:"a" (repo:a/x OR org:c)`,
 	`(a lang:go b lang:c) OR c`:            `(content:"a" (lang:go OR lang:c) content:"b") OR content:"c"`,
 	`a org:c AND repo:c/x`:                 `content:"a" org:c AND repo:c/x`,
+	`/a:" b./" /c:" d./"`:                  `content:/a: b./ content:/c: d./`,
+	`NOT lang:go a OR b lang:go`:           `-lang:go content:"a" OR content:"b" lang:go`,
+	`a OR b NOT extension:go`:              `( content:"a" OR content:"b" ) -path:/\.go$/`,
 	`uses:Open case:yes ref:v1 fork:true`:  `uses:Open case:yes ref:v1`,
 }
 
@@ -56,7 +59,7 @@ func TestTranslations(t *testing.T) {
 		require.NoError(t, err, typed)
 	}
 	for _, typed := range []string{"", "x size:>10", "x in:name", "x -in:path", "x fork:maybe", `/f(/`, `"open`, "x language:nonesuch",
-		"x type:diff", `x extension:"go repo:a/b"`, `path:"src lang:go"`} {
+		"x type:diff", "NOT fork:true x", `x extension:"go repo:a/b"`, `path:"src lang:go"`} {
 		_, err := translate(typed, true)
 		require.True(t, api.HasCode(err, api.CodeInvalidQuery), "%s: %v", typed, err)
 	}

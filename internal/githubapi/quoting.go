@@ -12,8 +12,8 @@ import (
 // gh puts each argument that has a space or a quotation mark in Go's quotes: all of it, or all after its first colon.
 
 var (
-	// quotedRegexEnd matches a regex that gh has quoted from its first colon on, as in /key:" \\d+/".
-	quotedRegexEnd = regexp.MustCompile(`(?:^|\s)/[^:]*:("(?:[^"\\]|\\.)*/")(?:\s|$)`)
+	// quotedRegexEnd matches a regex that gh has quoted from its first colon on, as in /key:" \\d+/", with any character that runs on from it.
+	quotedRegexEnd = regexp.MustCompile(`(?:^|\s)/[^:]*:"(?:[^"\\]|\\.)*/"\S?`)
 	// quotedValue matches a term whose value is in quotes.
 	quotedValue = regexp.MustCompile(`(?s)^-?([a-zA-Z]+):(".*")$`)
 	// laterQualifier matches a value that goes on with another qualifier, because several terms were one argument.
@@ -47,8 +47,8 @@ func (q quoting) mend(typed string) (string, error) {
 	}
 	typed = quotedRegexEnd.ReplaceAllStringFunc(typed, func(found string) string {
 		start, quoted, _ := strings.Cut(found, ":")
-		if end, ok := q.unquoted(strings.TrimSpace(quoted)); ok && endsWithRegex(start+":"+end) {
-			return start + ":" + end + " "
+		if end, ok := q.unquoted(quoted); ok && endsWithRegex(start+":"+end) {
+			return start + ":" + end
 		}
 		return found
 	})

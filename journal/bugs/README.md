@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since b65a846a
 
+- [An agent's token couldn't end itself](an-agents-token-could-not-end-itself.md)
 - [A suggestion broke a glob that had a space](a-suggestion-broke-a-glob.md)
 - [Editors opened the wrong line or column](editors-opened-the-wrong-place.md)
 - [Changes of a large repository's readers filled the disks for good](changes-of-readers-filled-the-disks.md)

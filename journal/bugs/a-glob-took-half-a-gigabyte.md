@@ -6,7 +6,7 @@
 
 **Cause.** Such a glob is written out once for each choice, and the size was checked only after the regex parser had read all that. Admission priced only wide classes.
 
-**Fix.** One function writes out globs of paths and of names, from a budget of bytes that is the whole query's for paths. Admission prices the choices.
+**Fix.** One function writes out globs of paths and of names, from budgets of bytes that are the whole query's. Admission prices the choices. The first fix gave each glob of names its own budget and no price. A model that tested it showed that 32 of them took 0.4 s, and that one anonymous caller could so fail others' searches.
 
 **Test.** `TestGlobsAreRefusedBeforeTheyAreWrittenOutAtLength` and `TestOnlyWideRangesAndManyChoicesMakeAQueryCostlyToParse`.
 

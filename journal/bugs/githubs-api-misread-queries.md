@@ -6,7 +6,7 @@
 
 **Cause.** `gh` quotes all after an argument's first colon, which made a qualifier of the key. Every phrase was read as a string of Go's. Only the qualifiers that were lifted to the query's end were joined by `OR`.
 
-**Fix.** Spur's own lexer finds the terms. A quoted value that begins with a space is text again. Go's escapes are read only from `gh search`, which is known by its headers. Qualifiers are joined within each alternative of each group.
+**Fix.** Spur's own lexer finds the terms. A quoted value that begins with a space is text again. Go's escapes are read only from `gh search`, which is known by its headers. Qualifiers are joined within each alternative of each group. A model that tested this found two more: the second of two quoted regexes stayed quoted, and `NOT lang:go` wasn't treated as `-lang:go`.
 
 **Test.** `TestTranslations`, `TestOnlyGhWritesGosEscapes` and `TestGhSearchesCode`.
 

@@ -19,6 +19,9 @@ const (
 	// A glob with braces may be written out for the regex parser, once for each choice, up to query.MaxWrittenOut.
 	writtenOutByte    = 2 * time.Microsecond
 	longestWritingOut = 32 * time.Millisecond
+	// The choices of a glob of names are only listed.
+	writtenOutNameByte       = 100 * time.Nanosecond
+	longestWritingOutOfNames = 8 * time.Millisecond
 	// longestParse is that of a query with all the wide classes that it may have. One with more is refused unparsed.
 	longestParse = 16 * lastCasedRune * foldedRune
 )
@@ -47,14 +50,24 @@ func Parse(query string) (work time.Duration) {
 // splitGlob matches the braces for which a glob of paths may be written out.
 var splitGlob = regexp.MustCompile(`\*\*[{,}]|[{,}]\*\*|(?i:path):\{`)
 
+// nameGlob matches braces in a glob of names, which is always written out.
+var nameGlob = regexp.MustCompile(`(?i:repo|ref|rev|branch):\S*\{`)
+
 // writingOut prices a query as if it were all one such glob, with its commas spread evenly over its braces, which makes the most choices.
 func writingOut(query string) time.Duration {
 	braces := float64(strings.Count(query, "{"))
-	if braces == 0 || !splitGlob.MatchString(query) {
+	if braces == 0 {
+		return 0
+	}
+	perByte, longest := writtenOutNameByte, longestWritingOutOfNames
+	switch {
+	case splitGlob.MatchString(query):
+		perByte, longest = writtenOutByte, longestWritingOut
+	case !nameGlob.MatchString(query):
 		return 0
 	}
 	choices := math.Pow(1+float64(strings.Count(query, ","))/braces, braces)
-	return time.Duration(min(choices*float64(len(query))*float64(writtenOutByte), float64(longestWritingOut)))
+	return time.Duration(min(choices*float64(len(query))*float64(perByte), float64(longest)))
 }
 
 // runeOf reads a rune that is written as itself, or as \x{ and its number.

@@ -9,6 +9,9 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 )
 
+// endOwnToken is the route by which any token can end itself.
+const endOwnToken = "DELETE /api/v1/me/tokens"
+
 // authorize refuses a caller that the route isn't for.
 func (d *door) authorize(c *call, route route) (err error) {
 	allowed, atMCP := route.who, route.pattern == mcpPath
@@ -20,7 +23,7 @@ func (d *door) authorize(c *call, route route) (err error) {
 	if (allowed == open || c.who.Proof == auth.ByCookie) && d.origins.Check(c.r) != nil {
 		return api.Errorf(api.CodeForbidden, "Call the API from Spur's own page, or with a bearer token.", "the request comes from another site")
 	}
-	if c.who.OnlyMCP && !atMCP && c.outer == nil {
+	if c.who.OnlyMCP && !atMCP && c.outer == nil && route.pattern != endOwnToken {
 		return auth.ErrOnlyMCP()
 	}
 	// The tools pass on only a bearer token, so they would answer as to nobody.

@@ -87,6 +87,14 @@ func TestAGrantedTokenWorksOnlyForItsResource(t *testing.T) {
 	p.ok(p.with("resource", publicURL+"/").allowed().redeem(), "GET repos/o/r", "")
 }
 
+func TestAnAgentsTokenCanEndItselfAndNoOther(t *testing.T) {
+	p := startProgram(t, auth.ClientRules{})
+	own, other := p.allowed().redeem(), p.allowed().redeem()
+	p.refused(api.CodeForbidden, own, "DELETE me/tokens", `{"token": "`+other+`"}`)
+	p.ok(own, "DELETE me/tokens", `{"token": "`+own+`"}`)
+	p.refused(api.CodeUnauthenticated, own, "POST /mcp", toolCallOf(1, `{"query": "abc"}`), mcpHeaders...)
+}
+
 func TestACodeGivesOneTokenAndOnlyToTheProgramThatAsked(t *testing.T) {
 	p := startProgram(t, auth.ClientRules{})
 	require.Equal(t, url.Values{"error": {"access_denied"}, "iss": {publicURL}, "state": {"s&t"}}, p.answer(false))

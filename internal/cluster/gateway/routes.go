@@ -74,7 +74,7 @@ func (s *Server) routes() []route {
 		{"DELETE /api/v1/tokens", adminToken, brief, s.accounts.revokeTokens},
 		{"GET /api/v1/me/tokens", readers, listing, s.accounts.listOwnTokens},
 		{"POST /api/v1/me/tokens", readers, brief, s.accounts.createOwnToken},
-		{"DELETE /api/v1/me/tokens", readers, brief, s.accounts.revokeOwnToken},
+		{endOwnToken, readers, brief, s.accounts.revokeOwnToken},
 		{"POST /api/v1/consent", readers, brief, s.accounts.consent},
 
 		{"GET /api/v1/session", visitors, brief, s.accounts.getSession},

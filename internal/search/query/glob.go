@@ -51,8 +51,8 @@ const (
 	maxGlobChoices = 256
 	// MaxWrittenOut bounds the bytes that writing out adds to all of a query's globs of paths. The regex parser reads about half of them, at 2 µs each.
 	MaxWrittenOut = 4 * MaxLength
-	// maxNamesWrittenOut bounds those for one glob of names, which no parser reads.
-	maxNamesWrittenOut = 16 * MaxLength
+	// maxNamesWrittenOut bounds those for all its globs of names, which no parser reads.
+	maxNamesWrittenOut = 8 * MaxLength
 )
 
 // writeOut returns globs that together match what one does, and of which none mustSplit. It takes the bytes that it writes

@@ -106,6 +106,8 @@ func TestGlobsAreRefusedBeforeTheyAreWrittenOutAtLength(t *testing.T) {
 		"path:" + strings.Repeat("?", 900) + strings.Repeat("{a,b}", 8) + "**",
 		strings.Repeat("path:"+strings.Repeat("?", 200)+strings.Repeat("{a,b}", 5)+"** ", 10),
 		"repo:" + strings.Repeat("{,}", 2000),
+		strings.Repeat("repo:o/"+strings.Repeat("{a,b}", 8)+"x ", 32),
+		strings.Repeat("ref:"+strings.Repeat("{a,b}", 8)+"x ", 32),
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

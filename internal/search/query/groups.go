@@ -40,7 +40,7 @@ func (p *parser) groupTerm(t Token) (Term, error) {
 	var term Term
 	switch t.Qualifier {
 	case "repo":
-		glob, err := CompileNameGlob(name)
+		glob, err := compileNameGlob(name, &p.roomForNames)
 		if err != nil {
 			return Term{}, Invalid(p.src, t.At, "Use fewer and wider globs.", "%v", err)
 		}

@@ -23,7 +23,12 @@ type NameGlob struct {
 
 // CompileNameGlob fails only for a glob that is too large.
 func CompileNameGlob(glob string) (*NameGlob, error) {
-	choices, err := writeOutChoices(glob)
+	return compileNameGlob(glob, new(maxNamesWrittenOut))
+}
+
+// compileNameGlob takes a room as writeOut does.
+func compileNameGlob(glob string, room *int) (*NameGlob, error) {
+	choices, err := writeOutChoices(glob, room)
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +43,8 @@ func CompileNameGlob(glob string) (*NameGlob, error) {
 }
 
 // writeOutChoices returns globs with no braces that together match what one does.
-func writeOutChoices(glob string) (choices []string, err error) {
-	return writeOut(glob, func(part string) bool { return len(braceSyntax(part)) > 0 }, new(maxNamesWrittenOut))
+func writeOutChoices(glob string, room *int) (choices []string, err error) {
+	return writeOut(glob, func(part string) bool { return len(braceSyntax(part)) > 0 }, room)
 }
 
 // addChoice takes a glob whose braces have been written out.

@@ -19,7 +19,7 @@ func Parse(src string) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := parser{src: src, all: tokens, tokens: tokens, roomForGlobs: MaxWrittenOut}
+	p := parser{src: src, all: tokens, tokens: tokens, roomForGlobs: MaxWrittenOut, roomForNames: maxNamesWrittenOut}
 	if err := p.readCase(); err != nil {
 		return nil, err
 	}
@@ -63,8 +63,8 @@ type parser struct {
 	exactCase   bool
 	// depth counts the groups and NOTs around the current token, and nots the NOTs alone.
 	depth, nots int
-	// roomForGlobs is what is left of MaxWrittenOut.
-	roomForGlobs int
+	// roomForGlobs and roomForNames are what is left of MaxWrittenOut and maxNamesWrittenOut.
+	roomForGlobs, roomForNames int
 	// instructions and wideClasses are the totals so far, for MaxProgram and MaxWideClasses.
 	instructions, wideClasses int
 	// refTerms and refWildcards are those for MaxRefTerms and MaxWildcards.

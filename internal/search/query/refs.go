@@ -49,7 +49,7 @@ func (p *parser) refTerm(t Token) (Term, error) {
 	if t.Form == Slashed {
 		return Term{}, Invalid(p.src, t.At, "Give a name, or a glob such as ref:release/* or ref:{v1,v2}.", "%s: takes no regex", t.Qualifier)
 	}
-	selector, err := newRefSelector(t)
+	selector, err := newRefSelector(t, &p.roomForNames)
 	if err != nil {
 		return Term{}, Invalid(p.src, t.At, "Use a * in place of some of them.", "%v", err)
 	}
@@ -64,7 +64,7 @@ func (p *parser) refTerm(t Token) (Term, error) {
 	return Term{Kind: Ref, Name: t.Value, Refs: selector}, nil
 }
 
-func newRefSelector(t Token) (*RefSelector, error) {
+func newRefSelector(t Token, room *int) (*RefSelector, error) {
 	qualifier, prefixes := "ref:", []string{api.BranchPrefix, api.TagPrefix}
 	if t.Qualifier == "branch" {
 		qualifier, prefixes = "branch:", []string{api.BranchPrefix}
@@ -76,7 +76,7 @@ func newRefSelector(t Token) (*RefSelector, error) {
 		}
 		return s, nil
 	}
-	choices, err := writeOutChoices(t.Value)
+	choices, err := writeOutChoices(t.Value, room)
 	if err != nil {
 		return nil, err
 	}
