@@ -79,7 +79,7 @@ func (r role) command() *cobra.Command {
 				cancel()
 			}()
 		}
-		return unlessStopped(ctx, r.start(ctx, &f, f.logs.logger(cmd.ErrOrStderr())))
+		return unlessStopped(ctx, r.start(ctx, &f, f.logs.logger(newDroppingWriter(cmd.ErrOrStderr()))))
 	}
 	flags := cmd.Flags()
 	addSecretFlag(cmd, &f.secretFile)

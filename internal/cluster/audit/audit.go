@@ -4,7 +4,6 @@ package audit
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 // Entry is one line. It never holds a token, a cookie or any file's text.
@@ -84,8 +85,8 @@ type Log struct {
 	FreeBytes func() (int64, error)
 
 	path string
-	// turn is held for each use of the disk and of the fields below. Unlike a mutex, it can be waited for with a limit.
-	turn chan struct{}
+	// disk orders each use of the file, and of shares, measures and torn.
+	disk *wait.Gate
 	// unsynced holds a file whose sync has yet to begin.
 	unsynced chan *os.File
 	shares   shares
@@ -93,14 +94,15 @@ type Log struct {
 	measures rate.Sometimes
 	// torn says that a write stopped in the middle of a line.
 	torn bool
-	// failing says that the last write failed, and hung that the disk has outlasted a wait, and still holds the turn.
-	failing, hung atomic.Bool
-	syncs         sync.Mutex
+	// failing says that the last write failed.
+	failing atomic.Bool
+	// syncs lets one sync run at a time.
+	syncs sync.Mutex
 }
 
 // Open creates the file if need be, and fails if it can't be written.
 func Open(path string) (*Log, error) {
-	log := &Log{path: path, turn: make(chan struct{}, 1), unsynced: make(chan *os.File, 1), shares: newShares(), measures: rate.Sometimes{Interval: time.Second}}
+	log := &Log{path: path, disk: wait.NewGate(1, diskPatience), unsynced: make(chan *os.File, 1), shares: newShares(), measures: rate.Sometimes{Interval: time.Second}}
 	log.FreeBytes = func() (int64, error) { return freeBytes(filepath.Dir(path)) }
 	file, err := log.open()
 	if err != nil {
@@ -121,45 +123,13 @@ func (l *Log) Write(entry *Entry) error {
 	}
 	line = append(line, '\n')
 	who, isCounted := Caller{entry.User, entry.Address, entry.Pushes}, !entry.Admin
-	failure, isInTime := withDisk(l, func() error { return l.append(line, who, isCounted) })
-	if !isInTime {
-		failure = errHung
-	}
-	l.failing.Store(failure != nil)
-	return failure
+	err = l.disk.Do(func() error { return l.append(line, who, isCounted) })
+	l.failing.Store(err != nil)
+	return err
 }
 
 // diskPatience is far above a write to the kernel's cache, even on a busy disk.
 const diskPatience = 3 * time.Second
-
-var errHung = errors.New("the audit log's disk hangs")
-
-// withDisk runs use in its turn, and gives up on a disk that hangs. Later calls then fail at once, until the disk has answered.
-func withDisk[T any](l *Log, use func() T) (result T, isInTime bool) {
-	if l.hung.Load() && len(l.turn) > 0 {
-		return result, false
-	}
-	overdue := time.NewTimer(diskPatience)
-	defer overdue.Stop()
-	ended := make(chan T, 1)
-	select {
-	case l.turn <- struct{}{}:
-		l.hung.Store(false)
-		go func() {
-			result := use()
-			<-l.turn
-			ended <- result
-		}()
-		select {
-		case result = <-ended:
-			return result, true
-		case <-overdue.C:
-		}
-	case <-overdue.C:
-	}
-	l.hung.Store(true)
-	return result, false
-}
 
 // syncSoon syncs and closes a file, with no caller waiting. If another's sync has yet to begin, that covers this line too.
 func (l *Log) syncSoon(file *os.File) error {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 func TestTheLogFollowsARotationAndKeepsEachEntryToOneLine(t *testing.T) {
@@ -32,14 +34,14 @@ func TestAWriteToADiskThatHangsFailsUntilTheDiskAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, err := Open(filepath.Join(t.TempDir(), "audit.jsonl"))
 		require.NoError(t, err)
-		thawed := make(chan struct{})
-		go withDisk(log, func() struct{} { return <-thawed })
+		thawed := make(chan error)
+		go func() { _ = log.disk.Do(func() error { return <-thawed }) }()
 		synctest.Wait()
-		require.ErrorIs(t, log.Write(&Entry{}), errHung)
+		require.ErrorIs(t, log.Write(&Entry{}), wait.ErrHung)
 		require.True(t, log.Failing())
 		began := time.Now()
 		require.Zero(t, log.SharesTaken(Caller{User: "ann"}))
-		require.ErrorIs(t, log.Write(&Entry{}), errHung)
+		require.ErrorIs(t, log.Write(&Entry{}), wait.ErrHung)
 		require.Equal(t, began, time.Now(), "later requests don't wait")
 
 		close(thawed)

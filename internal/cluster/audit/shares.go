@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/spur-search/spur/internal/base/lru"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (
@@ -95,7 +96,7 @@ func sizeWithRotated(path string) (size int64, _ error) {
 // SharesTaken returns how many times their share of the disk a caller's lines have taken. Whoever has
 // taken a whole one must be refused before they read, so that the disk keeps room for the lines of others.
 func (l *Log) SharesTaken(who Caller) float64 {
-	taken, _ := withDisk(l, func() float64 { return l.sharesTaken(who) }) // If the disk hangs, a line's write will say so.
+	taken, _ := wait.Through(l.disk, func() (float64, error) { return l.sharesTaken(who), nil }) // If the disk hangs, a line's write will say so.
 	return taken
 }
 

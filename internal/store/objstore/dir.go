@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/durable"
 )
 
@@ -26,6 +27,9 @@ const (
 	// abandonedAfter is the age at which a temporary file is removed. A writer
 	// that was only paused then fails its rename, so a wrong clock loses nothing.
 	abandonedAfter = 10 * time.Minute
+	// diskPatience is for the largest object on a busy disk. callsAtOnce bounds the threads that a disk which hangs can hold.
+	diskPatience = time.Minute
+	callsAtOnce  = 512
 )
 
 // dirStore keeps an object at root/XX/name, where XX is from the name's hash.
@@ -34,6 +38,12 @@ type dirStore struct {
 	root string
 	// made marks the folders whose own names this process knows to be on disk.
 	made [folders + 1]atomic.Bool
+	// disk fails the reads and writes of a mount that hangs, as a bucket's would time out.
+	disk *wait.Gate
+}
+
+func newDirStore(root string) *dirStore {
+	return &dirStore{root: root, disk: wait.NewGate(callsAtOnce, diskPatience)}
 }
 
 // archiveFolder is the number of the archive's folder.
@@ -41,7 +51,7 @@ const archiveFolder = folders
 
 // OpenDir opens the store in a folder, creating it if need be.
 func OpenDir(path string) (Store, error) {
-	s := &dirStore{root: path}
+	s := newDirStore(path)
 	if err := durable.MkdirAll(s.temporary()); err != nil {
 		return nil, fmt.Errorf("open the object store: %w", err)
 	}
@@ -51,10 +61,10 @@ func OpenDir(path string) (Store, error) {
 
 // AttachDir returns the store in a folder, and never creates it. While the folder
 // holds no store, as when its disk isn't mounted, every call fails with ErrNoStore.
-func AttachDir(path string) Store { return &dirStore{root: path} }
+func AttachDir(path string) Store { return newDirStore(path) }
 
 // CheckDir returns ErrNoStore unless a folder holds a store.
-func CheckDir(path string) error { return (&dirStore{root: path}).checkPresent() }
+func CheckDir(path string) error { return newDirStore(path).checkPresent() }
 
 // checkPresent knows a store by its folders. A copy of one may lack the temporary folder, which was empty.
 func (s *dirStore) checkPresent() error {
@@ -116,6 +126,10 @@ func (s *dirStore) PutAs(ctx context.Context, name string, data []byte) error {
 	if err := errors.Join(ctx.Err(), CheckPut(name, data)); err != nil {
 		return err
 	}
+	return s.disk.Do(func() error { return s.store(name, data) })
+}
+
+func (s *dirStore) store(name string, data []byte) error {
 	if err := s.checkPresent(); err != nil {
 		return err
 	}
@@ -185,6 +199,10 @@ func (s *dirStore) open(ctx context.Context, name string) (*os.File, error) {
 
 // Stamp is the file's ctime. It opens the file, since NFS answers a mere stat from its cache.
 func (s *dirStore) Stamp(ctx context.Context, name string) (int64, error) {
+	return wait.Through(s.disk, func() (int64, error) { return s.stamp(ctx, name) })
+}
+
+func (s *dirStore) stamp(ctx context.Context, name string) (int64, error) {
 	file, err := s.open(ctx, name)
 	if err != nil {
 		return 0, err
@@ -196,6 +214,10 @@ func (s *dirStore) Stamp(ctx context.Context, name string) (int64, error) {
 }
 
 func (s *dirStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return wait.Through(s.disk, func() ([]byte, error) { return s.read(ctx, name, offset, length) })
+}
+
+func (s *dirStore) read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	file, err := s.open(ctx, name)
 	if err != nil {
 		return nil, err
