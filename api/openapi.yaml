@@ -780,11 +780,11 @@ components:
     Timeout: {type: integer, minimum: 1, maximum: 10000, default: 1000}
     Reasons:
       type: array
-      items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged, access_lost, history]}
+      items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged, withheld, access_lost, history]}
     History: {type: string, enum: ["off", readers, public], description: "Who may search the repository's patches. A PUT without it keeps it, and off deletes them."}
     WithHistory: {type: integer, maximum: 10000, description: "In an answer about history: the readable repositories in scope whose history the caller can read."}
     WithoutHistory: {type: integer, maximum: 10000, description: "The other readable repositories in scope, which weren't searched."}
-    Withheld: {type: array, maxItems: 100, items: {type: string}, description: Repositories whose histories are left out until they are pushed.}
+    Withheld: {type: array, maxItems: 100, items: {type: string}, description: "Repositories whose code is withheld from readers, or whose histories are left out until they are pushed."}
     Damaged:
       type: array
       description: Repositories that have lost data, and are left out until a full push. At most 1,000 are named.
@@ -1185,7 +1185,8 @@ components:
       properties:
         drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
         keep_refs: {type: boolean, description: Keeps the repository's branches and tags although take_over changes its source.}
-        unconfirmed: {type: boolean, description: "Readers may not be meant to get this commit. If the repository has none, any that it gains wait until it is confirmed."}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+        unconfirmed: {type: boolean, description: "Stands for the evidence none, where no evidence is given."}
         repo: {type: string}
         branch: {type: string, description: "The default branch's name. Without it the name stays."}
         commit: {type: string}
@@ -1280,6 +1281,7 @@ components:
         drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
         keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
         name: {type: string}
+        check: {$ref: "#/components/schemas/SourceCheck"}
         unconfirmed: {type: boolean, description: "As in a push's header, for what is indexed already."}
         default_history: {$ref: "#/components/schemas/History"}
         confirm: {type: string, description: "The acknowledged commit. Readers may then have all that the repository holds. Another commit gets 412."}
@@ -1301,8 +1303,12 @@ components:
         sync_error: {type: string, description: "Its last failure, for the admin."}
         damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
         needs_dates: {type: boolean, description: "No push has vouched for all its dates. It is shown to those who may push."}
-        unconfirmed: {type: boolean, description: "Only the admin can read it, whatever its settings, until a change confirms it or trusts its source. It is shown to those who may push."}
-        readers_wait: {type: boolean, description: "It is unconfirmed, and is public or has readers."}
+        shared: {type: boolean, description: "It is public or has readers. This and the next five are shown to those who may push."}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+        lost: {type: boolean, description: What vouched for the commit has since been found without it.}
+        readers_wait: {type: boolean, description: "It is shared, and is withheld from its readers."}
+        unconfirmed: {type: boolean, description: "It waits for a change with confirm, since no source will check it."}
+        clone_origin: {$ref: "#/components/schemas/CloneOrigin"}
         history_commit: {type: string, description: "The history's last mainline commit, or empty. It is absent if the history is off or hidden from the caller."}
         default_history: {type: string, description: "For those who may push: the last --history that a follower has applied, or empty."}
         chosen_history: {$ref: "#/components/schemas/History"}
@@ -1326,6 +1332,32 @@ components:
         lag_seconds: {type: number}
         damaged: {type: boolean}
         needs_dates: {type: boolean}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+        lost: {type: boolean}
+    Evidence:
+      type: string
+      enum: [none, path, own, origin, host, hook, trust, named, earlier]
+      description: What vouches for a commit. Only the server gives earlier.
+    SourceCheck:
+      type: object
+      properties:
+        findings: {type: array, maxItems: 257, items: {$ref: "#/components/schemas/Finding"}}
+        clone_origin: {$ref: "#/components/schemas/CloneOrigin"}
+    Finding:
+      type: object
+      required: [commit]
+      description: A source's word on an acknowledged commit, with either evidence or lost. It is passed over if that commit has been replaced.
+      properties:
+        ref: {type: string, description: "A whole name, such as refs/tags/v1. Without it, the default branch."}
+        commit: {type: string}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+        lost: {type: boolean}
+    CloneOrigin:
+      type: object
+      properties:
+        id: {type: string, description: Stands for the id that the host of a clone's origin gives it.}
+        closed: {type: boolean, description: "The origin refuses strangers. That turns a public repository private, unless it is the first word since it was published."}
+        unasked: {type: boolean, description: Nothing is known of that since the repository was published.}
     Change:
       type: object
       required: [version]
@@ -1386,7 +1418,7 @@ components:
       type: object
       required: [for]
       properties:
-        for: {type: string, enum: [origin, git_push, remote_name, agreement, confirmation, ""], description: What the pusher waits for. An empty text ends the wait.}
+        for: {type: string, enum: [origin, git_push, remote_name, checkout, named_push, confirmation, agreement, ""], description: What the pusher waits for. An empty text ends the wait.}
     SyncName:
       type: object
       required: [name]

@@ -47,11 +47,11 @@ type PushHeader struct {
 	DropRefs bool `json:"drop_refs,omitzero"`
 	// KeepRefs goes with TakeOver, and keeps the branches and tags, since the same project has moved.
 	KeepRefs bool `json:"keep_refs,omitzero"`
-	// Guess says that the sender isn't sure that these files belong in this repository. The
-	// push is then refused with CodeHasReaders if the repository is public or has readers as it lands.
-	Guess bool `json:"guess,omitzero"`
-	// Unconfirmed says that the commit may be one that readers must not get, such as a clone's unpushed work.
-	// It sets Repo.Unconfirmed, unless the repository is public or has readers.
+	// Evidence says what vouches for the commit. A push that names a source needs some if the repository is public or has readers as it lands.
+	Evidence Evidence `json:"evidence,omitempty"`
+	// Guess and Unconfirmed are for a push that states no Evidence, and for a cluster whose upgrade isn't finished.
+	// They stand for EvidencePath and EvidenceNone.
+	Guess       bool `json:"guess,omitzero"`
 	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Settings are those of the repository, which the push must then create. If there is one already, the
 	// push is refused with CodeChanged, unless it repeats the last. Only the admin may send them.

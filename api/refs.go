@@ -95,4 +95,5 @@ type Ref struct {
 	LagSeconds         float64 `json:"lag_seconds"`
 	Damaged            bool    `json:"damaged,omitzero"`
 	NeedsDates         bool    `json:"needs_dates,omitzero"`
+	Standing
 }

@@ -55,9 +55,11 @@ type RepoPatch struct {
 	// DefaultHistory records a follower's --history. A History that comes with it is that flag's doing, and doesn't become Repo.ChosenHistory.
 	// Without one, a setting that differs from the flag does.
 	DefaultHistory *History `json:"default_history,omitzero"`
-	// Unconfirmed is as in PushHeader, for what is indexed already.
+	// Check changes the evidence of what is indexed already.
+	Check *SourceCheck `json:"check,omitzero"`
+	// Unconfirmed is as in PushHeader, for all that is indexed already.
 	Unconfirmed bool `json:"unconfirmed,omitzero"`
-	// Confirm ends Repo.Unconfirmed. It must be the acknowledged commit, or the change is refused with CodeChanged.
+	// Confirm vouches for all that has EvidenceNone. It must be the acknowledged commit, or the change is refused with CodeChanged.
 	Confirm string `json:"confirm,omitzero"`
 	RefFate
 }
@@ -67,7 +69,7 @@ type Change struct {
 	// Version is the new version, which is also the answer's ETag.
 	Version string `json:"version"`
 	// Pending says that the readers who were added still wait for an earlier push to be
-	// searchable, and see the repository as not yet indexed. Or else it is Repo.Unconfirmed.
+	// searchable, and see the repository as not yet indexed. Or else it is Repo.ReadersWait.
 	Pending bool `json:"pending,omitzero"`
 }
 
@@ -95,10 +97,14 @@ type Repo struct {
 	Damaged bool `json:"damaged,omitzero"`
 	// NeedsDates says that the cluster would store dates, and that no push has vouched for all of them. It is shown to those who may push.
 	NeedsDates bool `json:"needs_dates,omitzero"`
-	// Unconfirmed says that it may hold commits that aren't meant for others. Whatever its settings, no one else can read it until
-	// a RepoPatch confirms it or trusts its source. ReadersWait says that it has readers meanwhile. They are shown to those who may push.
-	Unconfirmed bool `json:"unconfirmed,omitzero"`
+	// The fields from here to CloneOrigin are shown to those who may push. Shared says that it is public or has readers.
+	Shared bool `json:"shared,omitzero"`
+	// Standing is that of the default branch. ReadersWait says that it is shared, and that its Standing withholds it from them.
+	Standing
 	ReadersWait bool `json:"readers_wait,omitzero"`
+	// Unconfirmed says that it waits for RepoPatch.Confirm, since no source will check it.
+	Unconfirmed bool        `json:"unconfirmed,omitzero"`
+	CloneOrigin CloneOrigin `json:"clone_origin,omitzero"`
 	// History is empty if it is off, or the caller can neither read nor push it.
 	History History `json:"history,omitempty"`
 	// DefaultHistory is the last flag that a follower has applied, or "". ChosenHistory is the last setting that anyone else has given, which no

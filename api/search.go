@@ -44,6 +44,8 @@ const (
 	ReasonOversizedFiles = "oversized_files"
 	// ReasonDamaged means that repositories in scope have lost data, and are left out until a full push.
 	ReasonDamaged = "damaged"
+	// ReasonWithheld means that repositories or refs in scope are kept from their readers, until their sources vouch for them.
+	ReasonWithheld = "withheld"
 	// ReasonAccessLost means that an export left out matches of a repository that was deleted, or closed to the caller, while it ran.
 	// In a search, it means that earlier pages may have passed matches of a repository that the caller can read again.
 	ReasonAccessLost = "access_lost"
@@ -97,7 +99,7 @@ type SearchResponse struct {
 	// Damaged names the first MaxDamaged repositories that go with ReasonDamaged, and DamagedRepos counts them all.
 	Damaged      []string `json:"damaged,omitempty"`
 	DamagedRepos int      `json:"damaged_repos,omitzero"`
-	// Withheld names the first MaxWithheld repositories that go with ReasonHistory.
+	// Withheld names the first MaxWithheld repositories that go with ReasonWithheld or ReasonHistory.
 	Withheld []string `json:"withheld,omitempty"`
 	HistoryScope
 	// OversizedFiles is the count that goes with ReasonOversizedFiles.

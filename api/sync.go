@@ -47,13 +47,14 @@ type Wait struct {
 // Awaited is what a pusher waits for before it can bring a repository up to date.
 type Awaited string
 
-// A shared clone may wait for its origin to answer, to get the clone's commits, to be named origin, or to be in step with the clone.
-// A clone that was private may wait for a push that confirms all that its repository holds.
+// A shared clone may wait for its origin to answer, to get the clone's commits, or to be named origin, and for a checkout of what the origin has.
+// Any source may wait for a push that names its repository, and a withheld repository for a push that vouches for it.
 const (
 	AwaitsOrigin       Awaited = "origin"
 	AwaitsGitPush      Awaited = "git_push"
 	AwaitsName         Awaited = "remote_name"
-	AwaitsAgreement    Awaited = "agreement"
+	AwaitsCheckout     Awaited = "checkout"
+	AwaitsNamedPush    Awaited = "named_push"
 	AwaitsConfirmation Awaited = "confirmation"
 )
 

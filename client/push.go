@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -53,6 +54,16 @@ func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error)
 	if push.Header.Key == "" {
 		push.Header.Key = rand.Text()
 	}
+	answer, err := c.sendPush(ctx, push)
+	// A gateway of the last release serves beside this one during an upgrade. It goes by Guess and Unconfirmed.
+	if api.HasCode(err, api.CodeInvalidRequest) && strings.Contains(err.Error(), `unknown object member name "evidence"`) {
+		push.Header.Evidence = ""
+		return c.sendPush(ctx, push)
+	}
+	return answer, err
+}
+
+func (c *Client) sendPush(ctx context.Context, push Push) (*api.PushResponse, error) {
 	req := request{
 		method:   http.MethodPost,
 		path:     "push",

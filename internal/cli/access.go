@@ -77,6 +77,9 @@ func indexing(repo api.Repo) string {
 	if repo.Damaged {
 		return "damaged, and left out of all answers until a full push"
 	}
+	if repo.ReadersWait {
+		return "withheld from its readers"
+	}
 	if trouble := mirrorTrouble(repo); trouble != "" {
 		return trouble
 	}

@@ -20,6 +20,7 @@ var words = present.Words{
 		api.ReasonBudget:         "partial answer: the search stopped early",
 		api.ReasonDamaged:        "partial answer: {damaged}",
 		api.ReasonHistory:        "partial answer: {withheld}",
+		api.ReasonWithheld:       "partial answer: {withheld}",
 		api.ReasonAccessLost:     "partial answer: a repository was deleted, or closed to you, while the results were read",
 		api.ReasonOversizedFiles: "partial answer: {oversized} over 100 MiB, searched by path only (or, for symbol: and uses:, over the limit on definitions)",
 	},
@@ -56,7 +57,7 @@ func asArgument(query string) string {
 // status keeps a script from taking "couldn't look everywhere" for "isn't there".
 func (o outcome) status() error {
 	isGap := func(reason string) bool {
-		return reason == api.ReasonDamaged || reason == api.ReasonBudget || reason == api.ReasonAccessLost || reason == api.ReasonHistory
+		return slices.Contains([]string{api.ReasonDamaged, api.ReasonBudget, api.ReasonAccessLost, api.ReasonHistory, api.ReasonWithheld}, reason)
 	}
 	switch {
 	case o.Shards.Missing > 0 || slices.ContainsFunc(o.Reasons, isGap) || o.HasNoHistory():

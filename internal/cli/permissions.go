@@ -67,6 +67,9 @@ func explainAccess(cmd *cobra.Command, c *client.Client, args []string) error {
 	if err != nil {
 		return err
 	}
+	if bar == "" && repo.ReadersWait {
+		bar = "its readers " + whyReadersWait(repo)
+	}
 	canRead, table := len(grants) > 0 && bar == "", newTable(cmd.OutOrStdout())
 	if canRead {
 		table.row(fmt.Sprintf("%s can read %s", user, repo.Name))

@@ -42,8 +42,8 @@ A repository under a folder is named by its path from there, and any other by th
 last two parts of its path. It starts private. A name that came from another
 source is refused, unless --repo gives it.
 
-If others can read the repository, a clone gives them what its origin lists now,
-and no commit that is only local. With --repo it gives them HEAD. A plain folder
+If others can read the repository, a clone gives them HEAD once its origin has that
+too, on the branch that they follow. With --repo it gives them HEAD at once. A plain folder
 that others can read needs --repo each time it has changed.`,
 		Example: `  spur push --repo acme/api --wait .
   spur push --public ~/src
@@ -105,6 +105,9 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		if result.Repo != "" {
 			for _, line := range source.Omissions() {
 				notef(cmd.ErrOrStderr(), "%s", line)
+			}
+			for _, line := range result.Warnings() {
+				notef(cmd.ErrOrStderr(), "%s.\n", line)
 			}
 			if result.Stale != "" {
 				notef(cmd.ErrOrStderr(), "%s is stale, since %s.\n", result.Repo, result.Stale)
@@ -211,7 +214,7 @@ func describePush(result gitpush.Result) string {
 		what += fmt.Sprintf("; its dates weren't taken (%v)", result.DatesErr)
 	}
 	if result.OriginRef != "" {
-		what += fmt.Sprintf("; others can read it, so it has its origin's %s", api.ShortRef(result.OriginRef))
+		what += fmt.Sprintf("; its readers follow its origin's %s", api.ShortRef(result.OriginRef))
 	}
 	if result.Pending {
 		what += "; public once it is searchable"

@@ -34,7 +34,7 @@ To remove one, give its long name to 'spur repo delete', as in acme/api:refs/tag
 		table := newTable(cmd.OutOrStdout())
 		table.row("HEAD", short(repo.IndexedCommit), cmp.Or(list.Branch, "the default branch")+", "+indexing(*repo))
 		for _, ref := range list.Refs {
-			state := api.Repo{AcknowledgedCommit: ref.AcknowledgedCommit, IndexedCommit: ref.IndexedCommit, LagSeconds: ref.LagSeconds, Damaged: ref.Damaged}
+			state := api.Repo{ReadersWait: ref.Lost, AcknowledgedCommit: ref.AcknowledgedCommit, IndexedCommit: ref.IndexedCommit, LagSeconds: ref.LagSeconds, Damaged: ref.Damaged}
 			table.row(ref.Ref, short(ref.IndexedCommit), indexing(state))
 		}
 		return table.flush()

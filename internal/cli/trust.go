@@ -46,7 +46,10 @@ func setTrust(ctx context.Context, c *client.Client, name string, trust bool) er
 }
 
 func whyReadersWait(repo *api.Repo) string {
-	return fmt.Sprintf("wait for the next push from %s, since it may hold commits that its origin doesn't list", repo.Source)
+	if repo.Lost {
+		return fmt.Sprintf("wait for a new commit from %s, since its source no longer has the indexed one", repo.Source)
+	}
+	return fmt.Sprintf("wait for the next push or pass from %s, since nothing has vouched for the indexed commit", repo.Source)
 }
 
 // tellWhatReadersAwait follows a grant. If the repository can't be read now, its next push or pass says the same.

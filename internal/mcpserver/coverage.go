@@ -19,6 +19,7 @@ var words = present.Words{
 		api.ReasonBudget:         "The search stopped early, so matches may be missing.",
 		api.ReasonDamaged:        "Matches may be missing: {damaged}. Trying again won't help.",
 		api.ReasonHistory:        "Matches may be missing: {withheld}.",
+		api.ReasonWithheld:       "Matches may be missing: {withheld}.",
 		api.ReasonOversizedFiles: "{oversized} over 100 MiB, and searched by path only. For symbol: and uses:, this also counts files with too many definitions to index.",
 	},
 	Unknown:   "Matches may be missing: {reason}.",

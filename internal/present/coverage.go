@@ -120,13 +120,20 @@ func (c Coverage) describeDamaged() string {
 	return api.DescribeDamaged(c.Damaged)
 }
 
-func (c Coverage) describeWithheld() string {
+func (c Coverage) nameWithheld() string {
 	const named = 5
 	names := strings.Join(c.Withheld[:min(len(c.Withheld), named)], ", ")
 	if len(c.Withheld) > named {
 		names += " and others"
 	}
-	return "the history of " + cmp.Or(names, "some repositories") + " is left out until it is pushed, since it is new or its branch was rewritten"
+	return cmp.Or(names, "some repositories")
+}
+
+func (c Coverage) describeWithheld(reason string) string {
+	if reason == api.ReasonWithheld {
+		return "code of " + c.nameWithheld() + " is withheld from readers until its source vouches for it; the admin's 'spur repo show' says why"
+	}
+	return "the history of " + c.nameWithheld() + " is left out until it is pushed, since it is new or its branch was rewritten"
 }
 
 func (c Coverage) describeNoHistory() string {
@@ -145,7 +152,7 @@ func (c Coverage) fill(sentence, reason string) string {
 		"{missing}", strconv.Itoa(c.Shards.Missing),
 		"{total}", strconv.Itoa(c.Shards.Total),
 		"{damaged}", c.describeDamaged(),
-		"{withheld}", c.describeWithheld(),
+		"{withheld}", c.describeWithheld(reason),
 		"{no history}", c.describeNoHistory(),
 		"{oversized}", english.Plural(c.Oversized, "file is", "files are"),
 		"{cursor}", c.Cursor,

@@ -38,7 +38,7 @@ func TestAWeekOfGitInASharedCloneMeetsNoRefusal(t *testing.T) {
 	givesOriginsMain := func() harness.Output {
 		out := push()
 		require.Contains(t, out.Stdout, "acme/api "+origin.Git("rev-parse", "--short=14", "main"))
-		require.Contains(t, out.Stdout, "others can read it, so it has its origin's main")
+		require.Contains(t, out.Stdout, "its readers follow its origin's main")
 		return out
 	}
 	second := pushtest.Folder(t, t.TempDir(), nil)
@@ -54,7 +54,7 @@ func TestAWeekOfGitInASharedCloneMeetsNoRefusal(t *testing.T) {
 		},
 	} {
 		work()
-		require.Contains(t, givesOriginsMain().Stderr, "readers get them after 'git push'")
+		require.Contains(t, givesOriginsMain().Stderr, "waits for 'git push'")
 		clone.Git("push", "--force")
 		require.NotContains(t, givesOriginsMain().Stderr, "stale")
 	}
@@ -64,9 +64,19 @@ func TestAWeekOfGitInASharedCloneMeetsNoRefusal(t *testing.T) {
 	colleague.Git("reset", "--hard", "HEAD~")
 	colleague.Commit(files{"a": "needle 4\n"})
 	colleague.Git("push", "--force")
-	givesOriginsMain()
+	require.Contains(t, push().Stderr, "acme/api is withheld from its readers")
+	require.Contains(t, u.must("repo", "list"), "withheld")
+	explained := u.run("access", "explain", "ann", "acme/api")
+	require.Contains(t, explained.Stdout, "ann can't read acme/api")
+	search := u.command("search", "needle")
+	search.Env = append(search.Env, "SPUR_TOKEN="+strings.TrimSpace(u.must("token", "create", "ann")))
+	out, err := search.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(out), "partial answer: code of acme/api is withheld")
+	require.NotContains(t, string(out), "needle 2")
 	clone.Git("fetch")
 	clone.Git("reset", "--hard", "origin/main")
+	givesOriginsMain()
 
 	require.NoError(t, os.Rename(origin.Path, origin.Path+"-away"))
 	clone.Commit(files{"a": "needle 5\n"})

@@ -255,7 +255,7 @@ func (h *folderHistory) sights() map[sight]bool {
 	harness.AwaitSettled(h.t, h.Admin)
 	answer, err := h.ann.Search(h.t.Context(), api.SearchRequest{Query: "needle", Limit: 1000, MaxLocations: 100, TimeoutMS: 10_000})
 	require.NoError(h.t, err)
-	require.False(h.t, answer.Partial)
+	require.Subset(h.t, []string{api.ReasonWithheld}, answer.PartialReasons)
 	seen := map[sight]bool{}
 	for _, result := range answer.Results {
 		for _, location := range result.Locations {
@@ -269,7 +269,7 @@ func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 	h.note("push", dir)
 	pusher := h.command("push", "--wait", dir.Path)
 	if h.random.IntN(2) == 0 {
-		pusher.Env = append(pusher.Env, "SPUR_TOKEN="+h.pushToken) // It isn't shown readers, so only the catalog can refuse.
+		pusher.Env = append(pusher.Env, "SPUR_TOKEN="+h.pushToken)
 	}
 	before, seen := h.repos(), h.sights()
 	lastCommits := maps.Clone(h.lastCommits)

@@ -309,8 +309,9 @@ func TestASharedClonesHistoryEndsWhereItsOriginsDoes(t *testing.T) {
 	clone.Commit(files{"listed": "needle listed\n"})
 	clone.Git("push", "origin", "HEAD")
 	want := needles(clone)
+	u.must("push", "--wait", "--public", clone.Path)
 	clone.Commit(files{"local": "needle under embargo\n"})
-	u.must("push", "--wait", "--public", "--history=public", clone.Path)
+	u.must("push", "--wait", "--history=public", clone.Path)
 	u.requireChanges(u.Admin.As(""), want)
 }
 

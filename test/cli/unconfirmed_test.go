@@ -33,12 +33,15 @@ func TestAGrantSharesNoUnpushedCommit(t *testing.T) {
 			}
 			require.Contains(t, granted.Stderr, "Run 'spur push' there")
 
-			require.Contains(t, s.run("push", "--wait", "--keep-refs", clone.Path).Stderr, "refs/heads/local")
-			s.finds(ann, "embargoed ref:local")
+			require.Contains(t, s.run("push", "--wait", clone.Path).Stderr, "withheld")
+			s.finds(ann, "embargoed ref:*")
 			repo, err := s.admin.Repo(t.Context(), "acme/api")
 			require.NoError(t, err)
-			require.Contains(t, repo.SyncError, "its readers get nothing")
+			require.Contains(t, repo.SyncError, "'git push'")
 
+			clone.Git("reset", "--hard", "HEAD~")
+			clone.Commit(files{"c": "pushed\n"})
+			clone.Git("push")
 			s.must("push", "--wait", "--branch=*", clone.Path)
 			s.finds(ann, "needle", "acme/api")
 			s.finds(ann, "needle type:diff", "acme/api")
@@ -69,11 +72,16 @@ func TestReadersOfAPrivateCloneAreLetInByWhateverVouchesForIt(t *testing.T) {
 			s := newUser(t).site(t)
 			ann := strings.TrimSpace(s.must("token", "create", "ann"))
 			clone, _ := newClone(t)
-			clone.Commit(files{"b": "embargoed\n"})
+			if test.givesItsOwn {
+				clone.Commit(files{"b": "embargoed\n"})
+			}
 			s.must("push", "--wait", clone.Path)
+			if !test.givesItsOwn {
+				clone.Commit(files{"b": "embargoed\n"})
+			}
 			change, err := s.admin.ChangeRepo(t.Context(), "acme/api", api.RepoPatch{Readers: &[]string{"user:ann"}})
 			require.NoError(t, err)
-			s.finds(ann, "embargoed")
+			s.finds(ann, "needle")
 			require.True(t, change.Pending)
 
 			test.letIn(s, clone.Path)
@@ -101,8 +109,8 @@ func TestAPushByNameSharesNoBranchThatItDoesNotSelect(t *testing.T) {
 			}
 			named := s.run("push", "--wait", "--repo=acme/api", clone.Path)
 			require.Zero(t, named.ExitCode, named.Stderr)
-			require.Equal(t, isGrantedFirst, strings.Contains(named.Stderr, "refs/heads/local"), named.Stderr)
 			s.run(grant...)
+			s.finds(stranger, "needle", "acme/api")
 			s.finds(stranger, "embargoed ref:local")
 
 			s.must("push", "--wait", "--repo=acme/api", "--branch=local", clone.Path)

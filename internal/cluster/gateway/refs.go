@@ -6,6 +6,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -28,8 +29,13 @@ func (b *browser) listRefs(c *call) error {
 	list := api.RefList{Branch: cmp.Or(found.Repo.Indexed, found.Repo.Acknowledged).GetBranch()}
 	for _, row := range found.Refs.GetRepos() {
 		_, ref := api.SplitLongName(row.Name)
+		var standing api.Standing
+		if reader.Admin {
+			standing = origins.StandingOf(found.Repo, row)
+		}
 		list.Refs = append(list.Refs, api.Ref{
-			Name: row.Name, Ref: ref, AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
+			Standing: standing,
+			Name:     row.Name, Ref: ref, AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
 			LagSeconds: found.Refs.LagSeconds[row.Id], Damaged: slices.Contains(found.Refs.Damaged, row.Id),
 			NeedsDates: reader.Admin && ingest.NeedsDates(row.Acknowledged),
 		})

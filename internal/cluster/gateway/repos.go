@@ -112,7 +112,9 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	if caller.Admin {
 		repo.Readers, repo.Version = replaceReader(row.Readers, identity.SignedIn, api.SignedIn), formatVersion(row.Version)
 		repo.Source, repo.Origin, repo.SourceConfirmed = row.Source, origins.Of(row), row.SourceConfirmed
-		repo.Unconfirmed, repo.ReadersWait = row.Unconfirmed, repos.ReadersWait(row)
+		repo.Shared, repo.ReadersWait, repo.Standing = repos.IsShared(row), repos.ReadersWait(row), origins.StandingOf(row, row)
+		repo.Unconfirmed = row.Unconfirmed && (row.Source == "" || row.Evidence == wire.Evidence_EVIDENCE_UNRECORDED)
+		repo.CloneOrigin = api.CloneOrigin{ID: row.CloneOrigin.GetId(), Closed: row.CloneOrigin.GetClosed(), Unasked: row.CloneOrigin.GetUnasked()}
 	}
 	return repo
 }
@@ -206,7 +208,7 @@ func (s *Server) patchRepo(c *call) error {
 		return err
 	}
 	// What is known of the source is part of a push. Links aren't: they send every reader to another site.
-	partOfPush := api.RepoPatch{Source: patch.Source, Origin: patch.Origin, Unconfirmed: patch.Unconfirmed, Confirm: patch.Confirm, RefFate: patch.RefFate}
+	partOfPush := api.RepoPatch{Source: patch.Source, Origin: patch.Origin, Check: patch.Check, Unconfirmed: patch.Unconfirmed, Confirm: patch.Confirm, RefFate: patch.RefFate}
 	if c.who.Role == auth.Pusher && patch != partOfPush {
 		return identity.ErrPushOnly()
 	}
@@ -221,6 +223,11 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) error {
 	set, err := encodeSettings(patch)
 	if err != nil {
 		return err
+	}
+	if patch.Check != nil {
+		if err := s.checkKeepsEvidence(c, name); err != nil {
+			return err
+		}
 	}
 	set.Name, set.Create = name, create
 	set.UnlinkOldSource = c.who.Role == auth.Pusher // Such a token can't mend the links itself.
@@ -243,6 +250,9 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 		}
 	}
 	set.Unconfirmed, set.Confirm = patch.Unconfirmed, patch.Confirm
+	if err := encodeCheck(patch.Check, set); err != nil {
+		return nil, err
+	}
 	if patch.Origin != nil {
 		set.Source, set.Origin = &patch.Origin.Place, origins.Encode(*patch.Origin)
 	}

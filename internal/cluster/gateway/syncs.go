@@ -71,8 +71,10 @@ var waitReasons = map[api.Awaited]string{
 	api.AwaitsOrigin:       "its clone's origin didn't answer; run 'spur push' again, or with --repo to give readers HEAD",
 	api.AwaitsGitPush:      "its clone has commits that its origin lacks; run 'git push', and 'spur push' again",
 	api.AwaitsName:         "its clone has no remote named origin; run 'git remote rename NAME origin', and 'spur push' again",
-	api.AwaitsAgreement:    "its clone differs from the first remote that it has gained; run 'git push' or 'git pull', and 'spur push' again",
-	api.AwaitsConfirmation: "its readers get nothing until a push confirms what it holds; run 'spur push' in its clone, which says how",
+	"agreement":            "its clone differs from the first remote that it has gained; upgrade spur there, and run 'spur push' again",
+	api.AwaitsCheckout:     "its clone isn't at the branch that readers follow; check that out, run 'git pull', and 'spur push' again",
+	api.AwaitsNamedPush:    "its source may now be another project; if readers should get what is there, run 'spur push --repo'",
+	api.AwaitsConfirmation: "its readers get nothing until a push vouches for what it holds; run 'spur push' at its source, which says how",
 }
 
 func (s *Server) putWait(c *call) error {

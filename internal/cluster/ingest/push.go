@@ -41,6 +41,7 @@ type push struct {
 	header *api.PushHeader
 	// settings are nil unless the push is to create its repository with them.
 	settings *wire.SetRepo
+	evidence wire.Evidence
 	// before is the only read of the repository that the push is ever resolved against.
 	before *wire.GetRepoResponse
 	last   *wire.Commit
@@ -96,6 +97,10 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
 		return nil, err
 	}
+	var err error
+	if p.evidence, err = origins.EncodeEvidence(header.Evidence); err != nil {
+		return nil, err
+	}
 	if header.Settings != nil && !p.repeat {
 		settings, err := sender.Settings(header)
 		if err != nil {
@@ -127,7 +132,7 @@ func (p *push) newAccept() *wire.Accept {
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Commit: &wire.Commit{Id: p.header.Commit},
 		Source: p.header.Source, TakeOver: p.header.TakeOver, DropRefs: p.header.DropRefs, KeepRefs: p.header.KeepRefs,
-		Guess: p.header.Guess, Unconfirmed: p.header.Unconfirmed, Settings: p.settings,
+		Evidence: p.evidence, Guess: p.header.Guess, Unconfirmed: p.header.Unconfirmed, Settings: p.settings,
 		FastForward: p.header.FastForward, Unfinished: p.header.Unfinished,
 	}
 	if parent := p.before.Parent; parent != nil {

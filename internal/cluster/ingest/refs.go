@@ -40,16 +40,21 @@ func checkTarget(header *api.PushHeader) error {
 func (p *push) checkEarly() *api.Error {
 	accept, before := p.newAccept(), p.before
 	parent, ref := api.SplitLongName(p.header.Repo)
+	var unvouched *api.Error
+	if repo := cmp.Or(before.Parent, before.Repo); before.Format >= repos.EvidenceFormat {
+		origins.KeepTrust(repo, accept, true)
+		unvouched = origins.CheckEvidence(repo, before.Repo, accept)
+	}
 	switch {
 	case ref == "":
-		return cmp.Or(state.CheckCreates(before.Repo, accept), origins.CheckSource(before.Repo, accept))
+		return cmp.Or(state.CheckCreates(before.Repo, accept), origins.CheckSource(before.Repo, accept), unvouched)
 	case before.Parent == nil:
 		return repos.ErrNoParent(parent)
 	case ref == api.HistoryRef && before.Repo == nil:
 		return repos.ErrNoHistory(parent)
 	}
 	// A full push's lines may be deletions, so its files are counted as they are read.
-	return cmp.Or(origins.CheckRefSource(before.Repo, before.Parent, accept), p.checkRefRoom(0))
+	return cmp.Or(origins.CheckRefSource(before.Repo, before.Parent, accept), unvouched, p.checkRefRoom(0))
 }
 
 // checkRefRoom refuses a push to a ref that would have too many files.

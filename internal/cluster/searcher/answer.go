@@ -130,16 +130,18 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 		Shards:   api.Shards{Total: j.begin.Cluster.Serving().Len(), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
 		Stale:    api.Stale(Lag(j.begin.Stale)),
-		Withheld: j.begin.WithheldHistories,
 	}
 	if j.begin.WithHistory != nil {
 		done.HistoryScope = api.HistoryScope{WithHistory: new(int(*j.begin.WithHistory)), WithoutHistory: new(int(j.begin.GetWithoutHistory()))}
 	}
+	withheld := slices.Concat(j.begin.WithheldRepos, j.begin.WithheldHistories)
+	done.Withheld = withheld[:min(len(withheld), api.MaxWithheld)]
 	reasons = append(reasons,
 		reason{api.ReasonShardsMissing, done.Shards.Missing > 0},
 		reason{api.ReasonBudget, j.gaps.outOfBudget},
 		reason{api.ReasonDamaged, len(done.Damaged) > 0},
-		reason{api.ReasonHistory, len(done.Withheld) > 0},
+		reason{api.ReasonHistory, len(j.begin.WithheldHistories) > 0},
+		reason{api.ReasonWithheld, len(j.begin.WithheldRepos) > 0 || j.begin.WithholdsMore},
 		reason{api.ReasonOversizedFiles, j.gaps.oversized > 0},
 	)
 	for _, r := range reasons {

@@ -83,12 +83,12 @@ func (r Repo) Command(ctx context.Context, args ...string) *Command {
 
 // isCallersOwn reports a variable that changes how git reads paths, or points it at a part of one repository, whatever
 // --git-dir says. A hook or a wrapper sets these for its own, which a fetch or a gc here would then change.
-// The latter are those of `git rev-parse --local-env-vars`, less the user's settings.
+// The latter are those of `git rev-parse --local-env-vars`, less the user's settings. GIT_CONFIG is no such setting: only `git config` heeds it.
 func isCallersOwn(variable string) bool {
 	name, _, _ := strings.Cut(variable, "=")
 	return slices.Contains([]string{
 		"GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE", "GIT_IMPLICIT_WORK_TREE", "GIT_PREFIX", "GIT_INDEX_FILE",
-		"GIT_OBJECT_DIRECTORY", "GIT_ALTERNATE_OBJECT_DIRECTORIES", "GIT_GRAFT_FILE", "GIT_SHALLOW_FILE",
+		"GIT_CONFIG", "GIT_OBJECT_DIRECTORY", "GIT_ALTERNATE_OBJECT_DIRECTORIES", "GIT_GRAFT_FILE", "GIT_SHALLOW_FILE",
 		"GIT_LITERAL_PATHSPECS", "GIT_GLOB_PATHSPECS", "GIT_NOGLOB_PATHSPECS", "GIT_ICASE_PATHSPECS", "GIT_ATTR_SOURCE",
 	}, name)
 }
@@ -161,6 +161,24 @@ func (r Repo) CommonDir(ctx context.Context) (string, error) {
 func (r Repo) IsShallow(ctx context.Context) bool {
 	answer, _ := r.Run(ctx, "rev-parse", "--is-shallow-repository") // One that can't be read isn't known to be.
 	return answer == "true"
+}
+
+// IsMidway reports a work tree whose HEAD is only passing by a commit, in a rebase or a bisect.
+func (r Repo) IsMidway(ctx context.Context) bool {
+	paths, _ := r.Run(ctx, "rev-parse", "--git-path", "rebase-merge", "--git-path", "rebase-apply", "--git-path", "BISECT_LOG") // If it fails, so has the reading of HEAD.
+	return slices.ContainsFunc(strings.Split(paths, "\n"), func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+}
+
+// HasOnABranch reports whether HEAD or one of the repository's own branches leads to a commit. What was only fetched doesn't count.
+func (r Repo) HasOnABranch(ctx context.Context, commit string) bool {
+	if !r.Holds(ctx, commit) {
+		return false
+	}
+	beyond, err := r.Run(ctx, "rev-list", "--max-count=1", "--ignore-missing", commit, "--not", "HEAD", "--branches", "--")
+	return err == nil && beyond == ""
 }
 
 // IsBare reports a repository that has no work tree.

@@ -2,26 +2,28 @@ package git
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-// Upstream asks one of a clone's remotes what it has, and fetches what the clone lacks.
+// Upstream asks one of a clone's remotes what it has. It fetches commits only to tell which lead to which, and never their files.
 //
 // It works in a scratch repository that borrows the clone's objects. So the clone stays as it
 // is, and no program that the clone's settings name is run. The user's own settings and logins apply: see borrowSettings.
 type Upstream struct {
-	// Repo is the scratch repository. It can read all that the clone has, and all that Fetch has brought.
+	// Repo is the scratch repository, as it reaches the remote.
 	Repo
-	url string
+	// URL may hold a password.
+	URL string
+	// alias stands for URL. Git rewrites a URL once, so this keeps the user's insteadOf settings from leading to another
+	// repository: they have been applied to the URL already. It is random, so that no rule of theirs can match it.
+	alias string
 }
-
-// urlAlias stands for the remote's URL in the scratch repository. Git rewrites a URL once, so this keeps the user's insteadOf
-// settings from leading to another repository: they have been applied to the URL already.
-const urlAlias = "spur-upstream:"
 
 // Listing is what a remote lists.
 type Listing struct {
@@ -29,7 +31,6 @@ type Listing struct {
 	Commits map[string]string
 	// Head is the whole name of the remote's default branch, or "".
 	Head string
-	text string
 }
 
 // OpenUpstream prepares to ask url, without reaching it. A relative path starts at dir. The caller must close the result.
@@ -42,7 +43,7 @@ func (r Repo) OpenUpstream(ctx context.Context, dir, url string) (*Upstream, err
 		url = dir + string(filepath.Separator) + url // Cleaning it would misread ".." after a link.
 	}
 	settings := []string{"gc.auto=0", "maintenance.auto=false", "http.lowSpeedLimit=1", "http.lowSpeedTime=30"}
-	upstream := &Upstream{Repo: Repo{Dir: scratch, Protocols: "http:https:ssh:git:file", Config: settings}, url: url}
+	upstream := &Upstream{Repo: Repo{Dir: scratch, Protocols: "http:https:ssh:git:file", Config: settings}, URL: url, alias: "spur-" + rand.Text() + ":"}
 	if err := upstream.borrowFrom(ctx, r); err != nil {
 		upstream.Close()
 		return nil, err
@@ -57,7 +58,7 @@ func (u *Upstream) borrowFrom(ctx context.Context, clone Repo) error {
 	if err := u.BorrowObjects(ctx, clone); err != nil {
 		return err
 	}
-	if _, err := u.Run(ctx, "config", "url."+u.url+".insteadOf", urlAlias); err != nil {
+	if err := u.writeAlias(); err != nil {
 		return err
 	}
 	if err := u.borrowSettings(ctx, clone); err != nil {
@@ -68,23 +69,36 @@ func (u *Upstream) borrowFrom(ctx context.Context, clone Repo) error {
 			return err
 		}
 	}
-	if promisors, _ := clone.Run(ctx, "config", "--get-regexp", `^remote\..*\.promisor$`); promisors != "" {
-		// A partial clone has commits without their files, so git must fetch those as they are read.
-		u.Config = append(u.Config, "remote.origin.url="+urlAlias, "remote.origin.promisor=true")
-	}
 	return nil
 }
 
+// writeAlias doesn't run git, on whose command line other users could read a password.
+func (u *Upstream) writeAlias() error {
+	path := filepath.Join(u.Dir, "config")
+	settings, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	quoted := strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(u.URL)
+	return os.WriteFile(path, append(settings, `[url "`+quoted+`"]`+"\n\tinsteadOf = "+u.alias+"\n"...), 0o600)
+}
+
+// Commits can read the commits of the clone and those that were fetched. It reaches no remote.
+func (u *Upstream) Commits() Repo { return Repo{Dir: u.Dir} }
+
+// Login returns the header Authorization that git sends to the remote, or "".
+func (u *Upstream) Login(ctx context.Context) string { return u.LoginSentTo(ctx, u.alias) }
+
 // List asks the remote for its branches and tags.
 func (u *Upstream) List(ctx context.Context) (Listing, error) {
-	text, err := u.Run(ctx, "ls-remote", "--symref", "--", urlAlias)
-	if err == nil && text == "" && strings.HasPrefix(u.url, "http") {
-		err = u.ConfirmEmpty(ctx, urlAlias)
+	text, err := u.Run(ctx, "ls-remote", "--symref", "--", u.alias)
+	if err == nil && text == "" && strings.HasPrefix(u.URL, "http") {
+		err = u.ConfirmEmpty(ctx, u.alias)
 	}
 	if err != nil {
 		return Listing{}, err
 	}
-	listing := Listing{Commits: map[string]string{}, text: text}
+	listing := Listing{Commits: map[string]string{}}
 	for _, ref := range ParseListing(text, isBranchOrTag) {
 		listing.Commits[ref.Name] = ref.Commit
 	}
@@ -100,49 +114,16 @@ func isBranchOrTag(name string) bool {
 	return strings.HasPrefix(name, "refs/heads/") || strings.HasPrefix(name, "refs/tags/")
 }
 
-// Refs returns the wanted refs, the highest version first. A tag among them may stand for something other than a commit.
-func (l Listing) Refs(wanted func(name string) bool) []Ref { return ParseListing(l.text, wanted) }
+// WholeDepth is the depth of a whole history.
+const WholeDepth = 1<<31 - 1
 
-// Fetch brings those of some listed refs that the clone lacks, and returns the refs that stand for no commit.
-func (u *Upstream) Fetch(ctx context.Context, refs []Ref) (notCommits []Ref, _ error) {
-	// For a partial clone, git would answer by fetching the commit alone, and later each of its files in a call of its own.
-	withoutPromisor := Repo{Dir: u.Dir}
-	objects, err := withoutPromisor.ObjectsOf(ctx, refs)
-	var lacking []Ref
-	for i, object := range objects {
-		if object.ID == "" {
-			lacking = append(lacking, refs[i])
-		}
+// Fetch brings the commits of one of the remote's refs. With a depth of 0, it stops at those that the clone has.
+func (u *Upstream) Fetch(ctx context.Context, ref string, depth int) error {
+	flags := []string{"--filter=tree:0"} // A host that can't do that sends the files too.
+	if depth > 0 {
+		flags = append(flags, "--depth="+strconv.Itoa(depth))
 	}
-	if len(lacking) > 0 {
-		if err := u.fetch(ctx, lacking); err != nil {
-			return nil, err
-		}
-		objects, err = u.ObjectsOf(ctx, refs)
-	}
-	for i, object := range objects {
-		if object.ID == "" {
-			return nil, &Error{verb: "fetch", said: refs[i].Name + " was replaced while it was fetched"}
-		}
-		if !object.IsCommit {
-			notCommits = append(notCommits, refs[i])
-		}
-	}
-	return notCommits, err
-}
-
-// Unshallow fetches the history of a ref that a shallow clone lacks.
-func (u *Upstream) Unshallow(ctx context.Context, ref Ref) error {
-	return u.fetch(ctx, []Ref{ref}, "--unshallow")
-}
-
-func (u *Upstream) fetch(ctx context.Context, refs []Ref, flags ...string) error {
-	var names strings.Builder
-	for _, ref := range refs {
-		names.WriteString(ref.Name + "\n")
-	}
-	args := slices.Concat([]string{"fetch", "--quiet", "--no-tags", "--stdin"}, flags, []string{"--", urlAlias})
-	_, err := u.RunWithInput(ctx, names.String(), args...)
+	_, err := u.Run(ctx, slices.Concat([]string{"fetch", "--quiet", "--no-tags", "--update-shallow"}, flags, []string{"--", u.alias, ref})...)
 	return err
 }
 

@@ -46,12 +46,17 @@ func (p *pusher) ancestorAfter(ctx context.Context, repo *api.Repo, commit strin
 	if _, isFolder := p.source.folderClone(); !isFolder || commit == "" {
 		return ""
 	}
-	history, noted := p.source.content().(gitTree).repo, repo.Origin.Held
+	history, noted := p.source.tree.(gitTree).repo, repo.Origin.Held
+	if q := p.source.inquiry; q != nil && !q.isHead {
+		return noted
+	} else if q != nil && (noted == "" || repo.Evidence != api.EvidenceOrigin) && history.IsShallow(ctx) {
+		return q.oldest(ctx) // The clone's own oldest commit may be the very one that a force-push drops.
+	}
 	if !IsBlank(repo) && noted != "" && (commit == repo.AcknowledgedCommit || history.IsAncestor(ctx, repo.AcknowledgedCommit, commit)) {
 		return noted
 	}
 	if !IsBlank(repo) && history.IsShallow(ctx) {
-		hasReaders := IsShared(repo) || p.hasMetReaders || p.options.publishes() || p.options.CreatePublic
+		hasReaders := IsShared(repo) || p.options.publishes() || p.options.CreatePublic
 		switch {
 		case noted != "" && p.doubt == "" && !p.source.TakeOver:
 			return noted

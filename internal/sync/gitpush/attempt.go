@@ -13,7 +13,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	p.before, p.dropped, p.keepsRefs = repo, nil, false
+	p.before, p.dropped, p.keepsRefs, p.otherClone = repo, nil, false, ""
 	p.needsDates = repo != nil && (repo.NeedsDates || repo.Damaged)
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
@@ -26,16 +26,9 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err := p.askOriginIfShared(ctx, repo); err != nil {
 		return Result{}, err
 	}
-	p.isUnconfirmed = p.source.isUnconfirmed(ctx, repo)
 	commit, branch, err := p.source.head(ctx)
 	if err != nil {
 		return Result{}, err
-	}
-	isNamed := p.keepsNamedCommit(ctx, CommitOf(repo))
-	if isNamed {
-		commit, branch = repo.AcknowledgedCommit, git.Branch{Ref: api.BranchPrefix + repo.Branch}
-	} else {
-		p.source.notNamed = []string{CommitOf(repo), commit}
 	}
 	p.defaultBranch, p.heldNote = branch.Ref, ""
 	if p.source.isWorkTree() {
@@ -78,13 +71,14 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return Result{}, p.source.errStaysPrivate(p.doubt)
 	}
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
+	if commit == base && IsShared(repo) && !p.source.TakeOver && !p.isMovedHost(ctx) && !isSourceless(repo) {
+		p.otherClone = p.source.WhyOtherClone(ctx, repo)
+	}
+	p.evidence = p.evidenceOfDefault(ctx, repo, commit)
 	if err := p.decideRefs(ctx, repo, commit); err != nil {
 		return Result{}, err
 	}
 	result, err := p.update(ctx, repo, commit)
-	if err == nil && !isNamed {
-		p.source.notNamed = []string{commit}
-	}
 	if result.Changed {
 		for _, ref := range p.dropped {
 			p.refs.DeletedRefs = append(p.refs.DeletedRefs, ref.Ref)
@@ -99,8 +93,10 @@ func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Res
 	switch {
 	case commit == "":
 		return p.replace(ctx, repo, change{commit: api.NoCommit, full: true, files: each[file](nil)})
+	case p.lacksCommit(ctx, commit), p.otherClone != "" && !repo.Damaged:
+		return p.unchanged(repo), nil
 	case repo.Damaged:
-		return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
+		return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
 	case isSourceless(repo) && len(p.dropped) == 0:
 		return p.adopt(ctx, repo, commit)
 	case commit == base && (p.branchName != repo.Branch || len(p.dropped) > 0):
@@ -108,7 +104,13 @@ func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Res
 	case commit == base:
 		return p.leave(ctx, repo)
 	}
-	return p.replace(ctx, repo, p.source.content().changes(ctx, base, commit))
+	return p.replace(ctx, repo, p.source.tree.changes(ctx, base, commit))
+}
+
+// lacksCommit reports an indexed commit that readers keep, and that their clone can't read.
+func (p *pusher) lacksCommit(ctx context.Context, commit string) bool {
+	q := p.source.inquiry
+	return q != nil && !q.isHead && !q.clone.Holds(ctx, commit)
 }
 
 // create makes the repository. A push alone makes a private one.
@@ -137,8 +139,9 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	p.doubt = p.whyGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
 	p.heldNote = p.ancestorAfter(ctx, repo, commit)
+	p.evidence = p.evidenceOfDefault(ctx, repo, commit)
 	repo.Origin.Held = p.heldNote
-	return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
+	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
 }
 
 // leave records the source of a repository that has the commit already, and any dates that it lacks.
@@ -147,7 +150,7 @@ func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
 	result.Origin = p.originAfter(repo, false)
 	err := p.recordOrigin(ctx, repo, result.Origin)
 	if err == nil {
-		err = p.markIndexed(ctx, repo)
+		result.Pending, err = p.restate(ctx, repo)
 	}
 	if err == nil && repo.NeedsDates && !p.unproved {
 		result.Dated, result.DatesErr = p.addDates(ctx, result.Repo, result.Commit, result.Origin)
@@ -175,7 +178,7 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 	var end func()
 	change.dates, end = p.beginDates(ctx, p.source.Name, change.commit, repo.AcknowledgedCommit)
 	defer end()
-	attributes, err := readAttributes(ctx, p.source.content(), change)
+	attributes, err := readAttributes(ctx, p.source.tree, change)
 	if err != nil {
 		return Result{}, err
 	}
@@ -216,21 +219,20 @@ func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 		Repo: p.source.Name, Base: &repo.AcknowledgedCommit, Branch: p.branchName,
 		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.doubt != "", Settings: p.settings,
 	}
-	header.Unconfirmed = p.isUnconfirmed
 	header.KeepRefs = p.keepsRefs && header.TakeOver && header.Origin.Place != repo.Origin.Place
 	if len(p.dropped) > 0 {
 		// The files, the origin and the refs change in one write. A take-over from another place drops them by itself.
 		header.TakeOver = true
 		header.DropRefs = repo.Source == "" || header.Origin.Place == repo.Origin.Place
 	}
-	return header
+	return withEvidence(header, p.evidence)
 }
 
 // adopt pushes to a repository that has files but no source. Whatever pushed those didn't
 // send their attributes either, so all are sent again if any has some.
 func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Result, error) {
-	whole := p.source.content().changes(ctx, "", commit)
-	attributes, err := readAttributes(ctx, p.source.content(), whole)
+	whole := p.source.tree.changes(ctx, "", commit)
+	attributes, err := readAttributes(ctx, p.source.tree, whole)
 	if err != nil {
 		return Result{}, err
 	}
@@ -238,7 +240,7 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 	header := p.header(repo, isNew)
 	switch {
 	case len(attributes) == 0 && isNew:
-		return p.replace(ctx, repo, p.source.content().changes(ctx, repo.AcknowledgedCommit, commit))
+		return p.replace(ctx, repo, p.source.tree.changes(ctx, repo.AcknowledgedCommit, commit))
 	case len(attributes) == 0:
 		return p.leave(ctx, repo)
 	case isNew:

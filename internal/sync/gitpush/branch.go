@@ -16,8 +16,8 @@ import (
 
 // head returns the source's commit, and its default branch, which is zero for a plain folder.
 func (s *Source) head(ctx context.Context) (commit string, branch git.Branch, err error) {
-	if s.offer != nil {
-		return s.offer.Commit, s.offer.defaultBranch(), nil
+	if q := s.inquiry; q != nil {
+		return q.Commit, git.Branch{Ref: q.Name}, nil
 	}
 	if local, isGit := s.tree.(gitTree); isGit && s.Branch == nil {
 		return local.repo.DefaultBranch(ctx)
@@ -40,15 +40,15 @@ const detached = "HEAD"
 
 // nameOfBranch returns what the server should call the default branch at a commit. A name belongs to its commit.
 func (p *pusher) nameOfBranch(ctx context.Context, repo *api.Repo, commit string) string {
+	if q := p.source.inquiry; q != nil && !q.isHead {
+		return repo.Branch
+	}
 	name, isBranch := strings.CutPrefix(p.defaultBranch, api.BranchPrefix)
 	if isBranch && api.CheckRef(p.defaultBranch) == nil {
 		return name
 	}
 	if repo.Branch == "" {
 		return ""
-	}
-	if p.source.offer != nil {
-		return detached // The offer is a tag.
 	}
 	// CI checks out a branch's commit, and not the branch.
 	tips := p.source.tipsOf(ctx, repo.Branch)

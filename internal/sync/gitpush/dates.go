@@ -38,7 +38,7 @@ func (p *pusher) beginDates(ctx context.Context, repo, commit, base string) (awa
 
 // findDates returns those of a commit that is to replace base at the server's repo. A plain folder has none.
 func (p *pusher) findDates(ctx context.Context, repo, commit, base string) dating {
-	local, isGit := p.source.content().(gitTree)
+	local, isGit := p.source.tree.(gitTree)
 	if !isGit || !git.IsID(commit) || commit == api.NoCommit || commit == base && !p.needsDates {
 		return dating{}
 	}

@@ -253,7 +253,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 }
 
 func (f *follower) recordSuccess(state *followed, source *Source, result Result) {
-	warnings := source.Omissions()
+	warnings := append(source.Omissions(), result.Warnings()...)
 	if result.Stale != "" {
 		warnings = append(warnings, fmt.Sprintf("answers say that %s is stale, since %s", result.Repo, result.Stale))
 	}
@@ -279,7 +279,7 @@ func (f *follower) recordSuccess(state *followed, source *Source, result Result)
 	*state = followed{
 		source: source, pushed: result.Commit, refs: result.listed, needsPush: result.hasYielded, warnings: warnings, audience: result.audience,
 		cue: result.cue, askOriginAt: f.now().Add(askOriginEvery), needsAnswer: result.needsAnswer,
-		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped, historyAt: historyAt, isUnconfirmed: result.isUnconfirmed,
+		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped, historyAt: historyAt, isVouched: result.IsVouched,
 	}
 	state.historyChain = historyChain
 	if result.needsAnswer {
@@ -383,8 +383,8 @@ func (f *follower) compareWith(state *followed, repo api.Repo) {
 		state.historyChain = *repo.HistoryChain
 	}
 	triesHistory := isGit && doubtsHistory && !f.now().Before(state.historyAt)
-	// A cluster takes no such mark until its upgrade is finished, which `spur up` does after its first pushes.
-	lacksMark := state.isUnconfirmed && !repo.Unconfirmed && !IsBlank(&repo)
+	// A cluster keeps no evidence until its upgrade is finished, which `spur up` does after its first pushes.
+	lacksEvidence := state.isVouched && repo.IsWithheld()
 	hasOtherAudience := isGit && audienceOf(&repo) != state.audience
-	state.needsPush = state.needsPush || repo.Damaged || triesDates || triesHistory || comparesRefs || lacksMark || hasOtherAudience
+	state.needsPush = state.needsPush || repo.Damaged || triesDates || triesHistory || comparesRefs || lacksEvidence || hasOtherAudience
 }

@@ -26,6 +26,9 @@ func followedClone(t *testing.T) (_ *follower, _ *pushtest.Server, repo, upstrea
 	repo.Git("clone", upstream.Path, ".")
 	f := runFollower(t, s, repo.Path)
 	s.Share("o/r")
+	f.advance(compareEvery)
+	f.lookAndWait(t)
+	require.NotNil(t, s.Readable("o/r"))
 	return f, s, repo, upstream
 }
 
@@ -50,13 +53,19 @@ func TestASharedCloneIsStaleUntilGitPush(t *testing.T) {
 	require.Empty(t, s.Repo("o/r").Sync)
 }
 
-func TestASharedCloneFollowsItsOriginWithNoFetch(t *testing.T) {
-	f, s, _, upstream := followedClone(t)
-	for _, text := range []string{"2", "3"} {
-		upstream.Commit(pushtest.Files{"a": text})
+func TestAFollowerAsksTheOriginThoughNothingChangesInTheClone(t *testing.T) {
+	f, s, repo, upstream := followedClone(t)
+	secret := upstream.Commit(pushtest.Files{"key": "secret"})
+	f.advance(askOriginEvery)
+	f.lookAndWait(t)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Readable("o/r"))
+	repo.Git("pull")
+	f.lookAndWait(t)
+	for _, commit := range []string{secret + "~", secret} {
+		upstream.Git("reset", "--hard", commit)
 		f.advance(askOriginEvery)
 		f.lookAndWait(t)
-		require.Equal(t, pushtest.Files{"a": text}, s.Files("o/r"))
+		require.Equal(t, commit == secret, s.Readable("o/r") != nil)
 	}
 
 	require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away")))
@@ -80,14 +89,16 @@ func TestAChangeOfReadersOrOfTrustIsFollowed(t *testing.T) {
 	}{
 		{api.RepoPatch{Public: new(false)}, "1"},
 		{api.RepoPatch{Readers: &[]string{}}, "local"},
-		{api.RepoPatch{Public: new(true)}, "1"},
+		{api.RepoPatch{Public: new(true)}, "local"},
 		{api.RepoPatch{Origin: &trusted}, "local"},
 	} {
 		s.Patch("o/r", step.patch)
 		f.advance(compareEvery)
 		f.lookAndWait(t)
 		require.Equal(t, pushtest.Files{"a": step.want}, s.Files("o/r"))
-		require.Equal(t, step.want == "1", s.Repo("o/r").Sync == followerSync)
+		isPublished := step.patch.Public != nil && *step.patch.Public
+		require.Equal(t, isPublished, s.Repo("o/r").ReadersWait)
+		require.Equal(t, step.want == "1" || isPublished, s.Repo("o/r").Sync == followerSync)
 	}
 }
 
@@ -96,8 +107,6 @@ func TestAFollowerKeepsACommitThatWasPushedByName(t *testing.T) {
 	repo.Commit(pushtest.Files{"a": "named"})
 	pushAs(t, s, "o/r", repo.Path)
 	f := runFollower(t, s, repo.Path)
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("o/r"), "a restart forgets it")
-	pushAs(t, s, "o/r", repo.Path)
 	for range 2 {
 		f.advance(askOriginEvery)
 		f.lookAndWait(t)
@@ -111,7 +120,8 @@ func TestAFollowerKeepsACommitThatWasPushedByName(t *testing.T) {
 
 	repo.Git("reset", "--hard", "origin/main")
 	f.lookAndWait(t)
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("o/r"), "the clone has dropped it")
+	require.Equal(t, pushtest.Files{"a": "named"}, s.Files("o/r"), "the origin's may have what that took out")
+	require.Contains(t, s.Repo("o/r").SyncError, "--repo")
 }
 
 // recordUntil records outcomes, while other jobs may hang.
@@ -139,6 +149,7 @@ func TestOriginsThatHangHoldUpNoOtherSource(t *testing.T) {
 	f.turns.pushes = make(chan struct{}, 1)
 	s.Share("src/hung")
 	upstream.Commit(pushtest.Files{"a": "2"})
+	src.Git("-C", "hung", "pull")
 
 	silence.Lock()
 	answer := sync.OnceFunc(silence.Unlock)
@@ -211,5 +222,19 @@ func TestACommitWhosePushHasFailedLaterDoesNotPassForANamedOne(t *testing.T) {
 	upstream.Git("reset", "--hard", "HEAD~")
 	f.advance(askOriginEvery)
 	f.lookAndWait(t)
-	require.NotContains(t, s.Files("o/r"), "key")
+	require.Nil(t, s.Readable("o/r"))
+}
+
+func TestAFollowerVouchesForWhatAnUpgradeLeavesWithNoEvidence(t *testing.T) {
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	repo.Commit(pushtest.Files{"a": "1"})
+	f := runFollower(t, s, repo.Path)
+	s.ForgetEvidence("o/r")
+	f.advance(compareEvery)
+	f.lookAndWait(t)
+	require.NotNil(t, s.Readable("o/r"))
+
+	f.advance(compareEvery)
+	f.compare(t.Context())
+	require.Empty(t, f.changed(t.Context()), "it isn't pushed again for nothing")
 }

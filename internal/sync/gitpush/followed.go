@@ -32,8 +32,8 @@ type followed struct {
 	refs []git.Ref
 	// audience is its repository's, at its last push.
 	audience audience
-	// isUnconfirmed is that push's.
-	isUnconfirmed bool
+	// isVouched is that push's.
+	isVouched bool
 	// needsPush says that the server may differ from it, although nothing has changed on disk.
 	needsPush bool
 
@@ -68,11 +68,11 @@ type followed struct {
 	withdrawal *withdrawal
 }
 
-// audience is what decides, on the server's side, whether a clone's repository gets its HEAD or its origin's commit.
-type audience struct{ isShared, isTrusted bool }
+// audience is what decides, on the server's side, whether a clone's repository gets its HEAD without a call to its origin.
+type audience struct{ isShared, isPublic, isTrusted bool }
 
 func audienceOf(repo *api.Repo) audience {
-	return audience{isShared: IsShared(repo), isTrusted: repo != nil && repo.Origin.Trusted}
+	return audience{isShared: IsShared(repo), isPublic: repo != nil && repo.Public, isTrusted: repo != nil && repo.Origin.Trusted}
 }
 
 func (s *followed) isPushing() bool { return !s.pushingSince.IsZero() }

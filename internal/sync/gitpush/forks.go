@@ -18,7 +18,7 @@ import (
 // A clone belongs to the project at its own remote. The server keeps a hash of that as Notes.Remote, and
 // changes it only along with the files, or when the repository is named. So a fork that is cloned in the
 // project's place has another note, even if it first came at the very commit that is indexed.
-// A fork can also be fetched into the project's own clone. See Offer for that.
+// A fork can also be fetched into the project's own clone. See Inquiry for that.
 type remotes map[string]string
 
 // ownName returns origin, or else the first remote by name.
@@ -59,8 +59,8 @@ func (s *Source) folderClone() (clone git.Repo, ok bool) {
 
 // remoteNote returns a source's ProjectNote, which is "" for a mirror.
 func (s *Source) remoteNote(ctx context.Context) (string, error) {
-	if s.offer != nil {
-		return s.offer.note, nil
+	if s.inquiry != nil {
+		return s.inquiry.note, nil
 	}
 	if plain, isPlain := s.tree.(*folder); isPlain {
 		return noteOfFolder(plain.root), nil
@@ -111,10 +111,10 @@ func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit str
 		return noted, nil // A mirror's clone knows nothing of the folder, from which a hook may push too.
 	}
 	isNamed := p.source.TakeOver || repo.Origin.Place == p.source.Replaces
-	switch offer := p.source.offer; {
+	switch q := p.source.inquiry; {
 	case isNamed:
-	case offer != nil && offer.isLate && !p.isPrivateOriginal(ctx, repo):
-		return p.source.lateNote(ctx, offer.note), nil
+	case q != nil && q.isLate && !p.isPrivateOriginal(ctx, repo):
+		return p.source.lateNote(ctx, q.note), nil
 	case p.source.isTrusted(repo) && p.source.hasNoteOf(ctx, repo):
 		return noted, nil
 	}
@@ -164,8 +164,9 @@ func (s *Source) WhyOtherClone(ctx context.Context, repo *api.Repo) string {
 	case LastCommit(repo) == "", !hasRemote(ctx, clone):
 		return ""
 	}
-	// An early release has recorded no origin, so only a clone that is at the indexed commit may give one.
-	if head, err := clone.Head(ctx); err == nil && head == LastCommit(repo) {
+	// An early release has recorded no origin. Only a clone that is at the indexed commit may give one, and not if readers would rely on it.
+	isReliedOn := IsShared(repo) && repo.Source != "" && !s.isTrusted(repo)
+	if head, err := clone.Head(ctx); err == nil && head == LastCommit(repo) && !isReliedOn {
 		return ""
 	}
 	return "isn't known to be the clone that was pushed, so it may be a fork"
@@ -175,6 +176,23 @@ func (s *Source) WhyOtherClone(ctx context.Context, repo *api.Repo) string {
 func (s *Source) hasNoteOf(ctx context.Context, repo *api.Repo) bool {
 	note, err := s.remoteNote(ctx)
 	return err == nil && note != "" && (note == ProjectNote(repo.Origin) || s.hasLateRemote(ctx, repo, note))
+}
+
+// hasLateRemote reports the very folder that was pushed with no remote, and that has had only one since. note is the source's own.
+// Its readers need no new word from the user: a commit that both it and that remote have is one that they would have got anyway.
+func (s *Source) hasLateRemote(ctx context.Context, repo *api.Repo, note string) bool {
+	clone, isFolder := s.folderClone()
+	noted := ProjectNote(repo.Origin)
+	if !isFolder || noted == "" || noted == note {
+		return false
+	}
+	return noted == noteOfClone(ctx, clone) || noted == s.lateNote(ctx, note)
+}
+
+// lateNote is the ProjectNote of a folder together with its late remote. Neither a copy nor another remote passes for those.
+func (s *Source) lateNote(ctx context.Context, remoteNote string) string {
+	clone, _ := s.folderClone()
+	return hashOf(noteOfClone(ctx, clone) + remoteNote)
 }
 
 // isHosted reports a bare repository with no remote, as a host keeps them.

@@ -49,7 +49,9 @@ func TestAForkGetsNoReaders(t *testing.T) {
 		require.Equal(t, before.WebURL, s.Repo("o/r").WebURL, way)
 
 		push(t, s, "o/r", repo.Path)
+		fork.Git("pull", "--rebase", repo.Path)
 		fork.Commit(files{"b": "3"})
+		repo.Git("pull", "--rebase", "origin", "main")
 		pushByPath(t, s, repo)
 		require.Equal(t, "3", s.Files("o/r")["b"], "%s, once it has been named", way)
 	}
@@ -61,9 +63,11 @@ func TestAPrivateCloneIsFollowedToAFork(t *testing.T) {
 	repo.Commit(files{"b": "2"})
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
 	s.Share("o/r")
+	fork.Git("pull", repo.Path)
 	fork.Commit(files{"b": "3"})
+	repo.Git("pull", "origin", "main")
 	pushByPath(t, s, repo)
-	require.Equal(t, "3", s.Files("o/r")["b"], "the fork is what was shared")
+	require.Equal(t, "3", s.Readable("o/r")["b"], "the fork is what was shared")
 }
 
 func TestACloneOfTheSameRemoteIsFollowed(t *testing.T) {

@@ -25,6 +25,7 @@ func TestAShallowCloneInAnOldFolderGetsNoReaders(t *testing.T) {
 		require.NoError(t, os.RemoveAll(repo.Path))
 		other.Git("clone", "--depth=1", "file://"+other.Path, repo.Path)
 		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), name)
+		before.Stale, before.SyncError = true, string(api.AwaitsNamedPush)
 		require.Equal(t, before, s.Repo("o/r"), name)
 	}
 }

@@ -3,6 +3,7 @@ package gitpush_test
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -22,10 +23,12 @@ import (
 	"github.com/spur-search/spur/test/tier"
 )
 
-// Random histories of one workspace, with a push by its path after each step. Every push must hold to three rules:
-// it deletes no ref that the source still has, it gives readers no commit that the project doesn't list, and it reports whatever
-// it leaves different from the source. Refusing everything would do that, so ordinary work must also be followed,
-// and a clone of the project is never refused while it has readers, whatever it holds and even if its origin is away.
+var firstSeed, moreSeeds = flag.Uint64("first-seed", 0, "where the random histories of git begin"), flag.Uint64("seeds", 0, "how many of them run on the model")
+
+// Random histories of one workspace, with a push by its path after each step. Every push must hold to three rules: it deletes no
+// ref that the source still has, it gives readers no commit that the oracle forbids, and it reports whatever it leaves different
+// from the source. Refusing everything would do that, so ordinary work must also be followed, and a clone of the project is
+// never refused while it has readers, whatever it holds and even if its origin is away.
 func TestRandomGitLosesNothingLeaksNothingAndHidesNothing(t *testing.T) {
 	tier.Integration(t)
 	const steps = 80
@@ -33,15 +36,15 @@ func TestRandomGitLosesNothingLeaksNothingAndHidesNothing(t *testing.T) {
 		name  string
 		seeds uint64
 		start func(*testing.T, func() bool) historyServer
-	}{{"model", 12, startModel}, {"cluster", 3, startCluster}} {
-		for seed := range kind.seeds {
+	}{{"model", cmp.Or(*moreSeeds, 12), startModel}, {"cluster", 3, startCluster}} {
+		for seed := *firstSeed; seed < *firstSeed+kind.seeds; seed++ {
 			t.Run(fmt.Sprint(kind.name, " seed ", seed), func(t *testing.T) {
 				t.Parallel()
 				h := newHistory(t, seed, kind.start)
 				for range steps {
 					h.step()
 				}
-				require.NotZero(t, h.listedPushes, "no push has gone by the origin")
+				require.NotEmpty(t, h.oracle.byOrigin, "no push has gone by the origin")
 			})
 		}
 	}
@@ -68,8 +71,9 @@ type history struct {
 	isAway bool
 	// ProjectNote is what the server records of a clone whose origin is upstream.
 	ProjectNote string
-	// listedPushes counts those that have given readers a commit of upstream's.
-	listedPushes int
+	oracle      oracle
+	// hasSync says that a sync has reported on the repository, so that a push's wait isn't recorded.
+	hasSync bool
 	// isInStep says that the last push left nothing out.
 	isInStep bool
 	// atRequest is called once each request has had its effect, and says whether its answer is lost.
@@ -77,7 +81,7 @@ type history struct {
 }
 
 func newHistory(t *testing.T, seed uint64, start func(*testing.T, func() bool) historyServer) *history {
-	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), isWhole: true}
+	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), isWhole: true, oracle: newOracle()}
 	h.server = start(t, func() bool {
 		loses := h.atRequest.Load()
 		return loses != nil && (*loses)()
@@ -96,6 +100,7 @@ func newHistory(t *testing.T, seed uint64, start func(*testing.T, func() bool) h
 	h.pushAndCheck(true)
 	h.ProjectNote = h.repo().Origin.Remote
 	h.setReaders("user:ann")
+	h.pushAndCheck(true)
 	return h
 }
 
@@ -209,6 +214,21 @@ var ordinaryWork = map[string]func(*history){
 			colleague.Git("commit", "--amend", "--allow-empty", "--message", h.newName("Amended "))
 		})
 	},
+	"git pull": func(h *history) {
+		if h.isWhole && !h.hasForeignFiles() {
+			h.Git("fetch", "origin")
+			h.Git("switch", "--force-create", "main", "origin/main")
+		}
+	},
+	"work on main, and git push": func(h *history) {
+		if h.isWhole && !h.hasForeignFiles() {
+			h.Git("fetch", "origin")
+			h.Git("switch", "--force-create", "main", "origin/main")
+			h.Commit(h.newFile("own-"))
+			h.Git("push", "origin", "main")
+		}
+	},
+	"change the token": func(h *history) { h.server.usePushToken(h.random.IntN(2) == 0) },
 	"change the globs": func(h *history) {
 		h.options.Refs = gitpush.Selecting(h.t, h.oneOf("*", "release/*"), h.oneOf("*", "v*"))
 		if h.random.IntN(4) == 0 {
@@ -280,6 +300,60 @@ var upsets = map[string]func(*history){
 		h.isWhole = false
 		h.pushAndCheck(false)
 		h.Git("switch", "--create", "main", head)
+	},
+	"check out a pull request": func(h *history) {
+		h.fork.Commit(h.newFile(foreign))
+		h.fork.Git("push", "--force", h.upstream.Path, "main:refs/pull/1/head")
+		h.Git("fetch", h.upstreamURL(), "refs/pull/1/head")
+		h.Git("switch", "--detach", "FETCH_HEAD")
+	},
+	"stop in the middle of a rebase": func(h *history) {
+		h.asColleague(func(colleague pushtest.Dir) { colleague.Commit(files{"project": h.newName("theirs")}) })
+		h.Commit(files{"project": h.newName("ours")})
+		h.Git("fetch", h.upstreamURL(), "main")
+		runScript(h.Dir, "! git rebase --onto FETCH_HEAD HEAD~")
+		before := h.repo()
+		h.pushAndCheck(false)
+		if h.isGuarded() && h.hasUpstreamAsOrigin() {
+			require.Equal(h.t, before.AcknowledgedCommit, h.repo().AcknowledgedCommit, "HEAD was only passing by")
+		}
+		h.Git("rebase", "--abort")
+	},
+	"a colleague purges a commit": func(h *history) {
+		h.asColleague(func(colleague pushtest.Dir) {
+			if colleague.Git("rev-list", "--count", "--first-parent", "HEAD") != "1" {
+				colleague.Git("reset", "--hard", "HEAD~")
+			}
+		})
+	},
+	"origin deletes a ref": func(h *history) {
+		if ref := h.oneOf(slices.Sorted(maps.Keys(refsOf(h.upstream)))...); ref != "refs/heads/main" {
+			h.upstream.Git("update-ref", "-d", ref)
+		}
+	},
+	"be a bare clone for a while": func(h *history) {
+		h.cloneAfresh(h.upstreamURL(), "--bare")
+		h.pushAndCheck(false)
+		h.cloneAfresh(h.upstreamURL())
+	},
+	"origin has another URL for a while": func(h *history) {
+		if h.hasUpstreamAsOrigin() {
+			h.Git("remote", "set-url", "origin", h.fork.Path)
+			wasGuarded := h.isGuarded()
+			result, err := h.push(h.t.Context())
+			require.True(h.t, !wasGuarded || err != nil || result.Stale != "", "it is called up to date")
+			h.Git("remote", "set-url", "origin", h.upstreamURL())
+		}
+	},
+	"a hook pushes": func(h *history) {
+		if !h.hasForeignFiles() {
+			h.Commit(h.newFile("own-"))
+			h.pushAs(func(source *gitpush.Source) { source.IsHook = true }, h.options)
+		}
+	},
+	"the last release pushes": func(h *history) { h.runOther(func() { h.server.pushAsLastRelease(h.Path) }) },
+	"a sync with new data makes a pass": func(h *history) {
+		h.runOther(func() { h.hasSync = h.server.syncOnce(h.Path) || h.hasSync })
 	},
 	"grant or revoke": func(h *history) {
 		if len(h.repo().Readers) == 0 {
@@ -374,13 +448,28 @@ func (h *history) indexedRefs() commits {
 func (h *history) setReaders(readers ...string) {
 	patch := api.RepoPatch{Readers: new(append([]string{}, readers...))}
 	require.NoError(h.t, h.server.admin.PatchRepo(h.t.Context(), "o/r", patch))
+	h.checkReadable()
 }
 
 func (h *history) pushByName(options gitpush.Options) (gitpush.Result, error) {
+	return h.pushAs(func(source *gitpush.Source) { source.NameAs("o/r") }, options)
+}
+
+// pushAs makes a push that vouches for whatever it sends.
+func (h *history) pushAs(vouch func(*gitpush.Source), options gitpush.Options) (gitpush.Result, error) {
 	source, err := gitpush.Open(h.Path)
 	require.NoError(h.t, err)
-	source.NameAs("o/r")
-	return gitpush.Push(h.t.Context(), h.server.pusher, source, options)
+	vouch(source)
+	h.noteClone(true)
+	defer h.checkReadable()
+	return gitpush.Push(h.t.Context(), h.server.pusher(), source, options)
+}
+
+// runOther runs another program that pushes the workspace, and of which nothing is known but that it is safe.
+func (h *history) runOther(run func()) {
+	h.noteClone(false)
+	run()
+	h.checkReadable()
 }
 
 // push checks the two rules that hold however a push ends.
@@ -389,8 +478,10 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 	foreignBefore := h.foreignFilesIndexed()
 	source, err := gitpush.Open(h.Path)
 	require.NoError(h.t, err)
-	result, err := gitpush.Push(ctx, h.server.pusher, source, h.options)
+	h.noteClone(false)
+	result, err := gitpush.Push(ctx, h.server.pusher(), source, h.options)
 	h.t.Log("  push:", err, result.Stale)
+	h.checkReadable()
 
 	after, refsAfter, listed := h.repo(), h.indexedRefs(), commits{}
 	if !h.isAway {
@@ -398,31 +489,12 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 	}
 	if isGuarded {
 		require.Subset(h.t, foreignBefore, h.foreignFilesIndexed(), "a reader has gained another project's file")
-		if after.AcknowledgedCommit != before.AcknowledgedCommit {
-			require.Contains(h.t, slices.Collect(maps.Values(listed)), after.AcknowledgedCommit, "readers have a commit that the project doesn't list")
-			h.listedPushes++
-		}
-		for ref, commit := range refsAfter {
-			require.Contains(h.t, []string{refsBefore[ref], listed[ref]}, commit, "readers have %s at a commit that the project doesn't list", ref)
-		}
 	}
 	for ref := range refsBefore {
 		if refsAfter[ref] != "" || ref == api.BranchPrefix+after.Branch {
 			continue
 		}
-		// Where others can read, a clone's source is its origin.
-		if h.refs()[ref] != "" {
-			require.NotEmpty(h.t, before.Readers, "the source still has %s", ref)
-			require.NotEmpty(h.t, h.Git("remote"), "the source still has %s", ref)
-			require.True(h.t, h.options.Refs.Has(ref), "no glob selects %s", ref)
-			require.True(h.t, source.WhyOtherClone(h.t.Context(), &before) == "", "another project's clone has deleted %s", ref)
-			remotes := strings.Fields(h.Git("remote"))
-			if slices.Contains(remotes, "origin") {
-				remotes = []string{"origin"}
-			}
-			require.Len(h.t, remotes, 1, "%s has gone though no remote is its origin", ref)
-			require.Empty(h.t, h.Git("ls-remote", remotes[0], ref), "its origin still has %s", ref)
-		}
+		require.Empty(h.t, h.refs()[ref], "the source still has %s", ref)
 		if h.hasUpstreamAsOrigin() && before.Origin.Remote == h.ProjectNote {
 			require.False(h.t, h.isAway, "%s has gone while its origin couldn't be asked", ref)
 			require.NotContains(h.t, listed, ref, "its origin still has it")
@@ -482,8 +554,12 @@ func (h *history) pushAndCheck(mustFollow bool) {
 		return
 	}
 	if tip, exists := atSource[api.BranchPrefix+repo.Branch]; exists {
-		require.Equal(h.t, tip, repo.AcknowledgedCommit, "the default branch has the name of another commit")
-		delete(atSource, api.BranchPrefix+repo.Branch)
+		// A HEAD that is detached at origin's commit goes by that branch's name, as in CI.
+		fetched := h.Git("for-each-ref", "--format=%(objectname)", "refs/remotes/*/"+repo.Branch)
+		require.Contains(h.t, tip+fetched, repo.AcknowledgedCommit, "the default branch has the name of another commit")
+		if indexed[api.BranchPrefix+repo.Branch] == "" {
+			delete(atSource, api.BranchPrefix+repo.Branch)
+		}
 	}
 	isExcused := func(ref, _ string) bool {
 		return !h.options.Refs.Has(ref) || slices.ContainsFunc(result.LeftOut, func(left gitpush.LeftOutRef) bool { return left.Ref == ref })
@@ -494,15 +570,18 @@ func (h *history) pushAndCheck(mustFollow bool) {
 }
 
 func (h *history) holdsEarlierCommit() bool {
-	repo, clone := h.repo(), git.Repo{Dir: h.Join(".git")}
+	repo := h.repo()
+	clone, _ := git.Find(h.Path)
 	return clone.Holds(h.t.Context(), repo.AcknowledgedCommit) || clone.Holds(h.t.Context(), repo.Origin.Held)
 }
 
-// checkListed checks a push that went by an origin. If that is upstream, the index must have what it lists.
+// checkListed checks a push that went by an origin. If that is upstream, readers must have lost what it has lost, and have got what both it and the clone have.
 func (h *history) checkListed(result gitpush.Result, isUpstream bool) {
 	repo := h.repo()
 	require.Equal(h.t, result.Commit, repo.AcknowledgedCommit)
-	require.Equal(h.t, result.Stale != "", repo.SyncError != "", "the server and the user are told different things")
+	if !h.hasSync {
+		require.Equal(h.t, result.Stale != "", repo.SyncError != "", "the server and the user are told different things")
+	}
 	if !isUpstream {
 		return
 	}
@@ -510,22 +589,37 @@ func (h *history) checkListed(result gitpush.Result, isUpstream bool) {
 		require.NotEmpty(h.t, result.Stale, "its origin is away")
 		return
 	}
-	listed, local, indexed := refsOf(h.upstream), h.refs(), h.indexedRefs()
-	require.Equal(h.t, listed[result.OriginRef], repo.AcknowledgedCommit)
-	if tip, exists := listed[api.BranchPrefix+repo.Branch]; exists {
-		require.Equal(h.t, tip, repo.AcknowledgedCommit, "the default branch has the name of another commit")
+	listed, readable := refsOf(h.upstream), h.server.readable()
+	for ref, commit := range readable {
+		isKept := h.oracle.vouched[commit] || hasOnRef(h.upstream, cmp.Or(ref, result.OriginRef), commit)
+		require.True(h.t, isKept, "readers keep %s of %q, which the project has lost", commit, ref)
 	}
-	hasHead := strings.Contains(h.upstream.Git("rev-list", repo.AcknowledgedCommit), h.Git("rev-list", "--max-count=1", "--ignore-missing", "HEAD", "--"))
-	require.True(h.t, hasHead || result.Stale != "", "it is behind HEAD, and doesn't say so")
-	for _, ref := range slices.Concat(slices.Collect(maps.Keys(local)), slices.Collect(maps.Keys(indexed))) {
+	require.Equal(h.t, result.IsWithheld, readable[""] == "" && !gitpush.IsBlank(&repo), "a withholding isn't reported")
+	require.True(h.t, !result.IsWithheld || result.Stale != "", "it is withheld, and not stale")
+	clone, _ := git.Find(h.Path)
+	if h.head() == listed[result.OriginRef] && !clone.IsMidway(h.t.Context()) && readable[""] != h.head() {
+		require.NotEqual(h.t, api.EvidenceOrigin, repo.Evidence, "readers lack a commit that both the clone and the project have")
+		require.Contains(h.t, result.Stale, "may be older")
+	}
+	if readable[""] == "" || h.isRefusing {
+		return
+	}
+	for ref, commit := range h.refs() {
 		isLeftOut := slices.ContainsFunc(result.LeftOut, func(left gitpush.LeftOutRef) bool { return left.Ref == ref })
+		isDefault := ref == api.BranchPrefix+repo.Branch || ref == result.OriginRef
 		switch {
-		case !h.options.Refs.Has(ref), ref == api.BranchPrefix+repo.Branch:
-		case listed[ref] == "":
+		case !h.options.Refs.Has(ref), isDefault, readable[ref] == commit:
+		case listed[ref] == commit && (readable[ref] == "" || !h.oracle.vouched[readable[ref]]) && h.isOrigins(ref):
+			require.Fail(h.t, "readers lack a ref that both the clone and the project have", ref)
+		default:
 			require.True(h.t, isLeftOut, "%s isn't reported", ref)
-			require.NotContains(h.t, indexed, ref, "readers keep a ref that the project doesn't list")
-		case !isLeftOut || !h.isRefusing:
-			require.Equal(h.t, listed[ref], indexed[ref], ref)
 		}
 	}
+}
+
+// isOrigins reports a ref that isn't indexed, or whose indexed commit its origin has vouched for.
+func (h *history) isOrigins(name string) bool {
+	refs, err := gitpush.ListRefs(h.t.Context(), h.server.admin, "o/r")
+	require.NoError(h.t, err)
+	return !slices.ContainsFunc(refs, func(ref api.Ref) bool { return ref.Ref == name && ref.Evidence != api.EvidenceOrigin })
 }

@@ -53,7 +53,7 @@ func (p *pusher) followHistory(ctx context.Context, result *Result) {
 	if !mayBeOn || p.options.Base != nil {
 		return
 	}
-	if local, isGit := p.source.content().(gitTree); isGit {
+	if local, isGit := p.source.tree.(gitTree); isGit {
 		result.History, result.HistoryErr = PushHistory(ctx, p.client, local.repo, *result, HistoryOptions{Wait: p.options.Wait})
 	}
 }
@@ -77,7 +77,7 @@ func (p *pusher) followHistoryDespite(ctx context.Context, result *Result, ofRef
 
 // isFastForward reports a commit that is known to continue the repository's, if that has a history to keep searchable.
 func (p *pusher) isFastForward(ctx context.Context, base, commit string) bool {
-	local, isGit := p.source.content().(gitTree)
+	local, isGit := p.source.tree.(gitTree)
 	if !isGit || p.before == nil || !p.before.History.On() || !isGitCommit(base) || !isGitCommit(commit) || base == commit {
 		return false
 	}

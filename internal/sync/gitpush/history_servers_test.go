@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -20,8 +22,15 @@ import (
 
 // historyServer is what a random history pushes o/r to.
 type historyServer struct {
-	// pusher loses an answer whenever the history says so, and admin never.
-	admin, pusher *client.Client
+	// pusher's client loses an answer whenever the history says so, and admin never.
+	admin  *client.Client
+	pusher func() *client.Client
+	// readable returns the commits that ann gets, by ref. The default branch has no name.
+	readable func() commits
+	// These need a real cluster, and do nothing on the model. usePushToken says whether pusher can only push. syncOnce reports whether it has run.
+	usePushToken      func(bool)
+	pushAsLastRelease func(path string)
+	syncOnce          func(path string) bool
 	// refuse turns on or off the refusal of refs as too large.
 	refuse func(bool)
 	// paths returns those of the default branch and of all refs.
@@ -30,9 +39,27 @@ type historyServer struct {
 
 func startModel(t *testing.T, loses func() bool) historyServer {
 	model := pushtest.NewServer(t)
+	pusher := clientByProxy(t, client.Config{Server: model.Client.Server()}, loses, new(atomic.Bool))
 	return historyServer{
-		admin:  model.Client,
-		pusher: clientByProxy(t, client.Config{Server: model.Client.Server()}, loses, new(atomic.Bool)),
+		admin:             model.Client,
+		pusher:            func() *client.Client { return pusher },
+		usePushToken:      func(bool) {},
+		pushAsLastRelease: func(string) {},
+		syncOnce:          func(string) bool { return false },
+		readable: func() commits {
+			readable := commits{}
+			if model.Files("o/r") == nil || len(model.Repo("o/r").Readers) == 0 {
+				return readable
+			}
+			indexed := model.Refs("o/r")
+			indexed[""] = model.Repo("o/r").AcknowledgedCommit
+			for ref, commit := range indexed {
+				if len(model.Readable(api.LongName("o/r", ref))) > 0 {
+					readable[ref] = commit
+				}
+			}
+			return readable
+		},
 		refuse: func(refuses bool) {
 			model.MaxRefFiles = 0
 			if refuses {
@@ -59,9 +86,42 @@ func startCluster(t *testing.T, loses func() bool) historyServer {
 	admin, err := client.New(config)
 	require.NoError(t, err)
 	var refuses atomic.Bool
+	tokenOf := func(req api.TokenRequest) client.Config {
+		token, err := admin.CreateToken(t.Context(), req)
+		require.NoError(t, err)
+		return client.Config{Server: cluster.URL, Token: token.Token}
+	}
+	ann, err := client.New(tokenOf(api.TokenRequest{User: "ann"}))
+	require.NoError(t, err)
+	pushers, pushOnly := map[bool]*client.Client{
+		false: clientByProxy(t, config, loses, &refuses),
+		true:  clientByProxy(t, tokenOf(api.TokenRequest{User: "ci", Push: []string{"o"}}), loses, &refuses),
+	}, false
+	run := func(program string, args ...string) {
+		cmd := exec.CommandContext(t.Context(), program, args...)
+		cmd.Env = append(os.Environ(), "SPUR_SERVER="+cluster.URL, "SPUR_TOKEN="+cluster.AdminToken)
+		out, err := cmd.CombinedOutput()
+		t.Log("  ", err, string(out))
+	}
 	return historyServer{
-		admin:  admin,
-		pusher: clientByProxy(t, config, loses, &refuses),
+		admin:             admin,
+		pusher:            func() *client.Client { return pushers[pushOnly] },
+		usePushToken:      func(uses bool) { pushOnly = uses },
+		pushAsLastRelease: func(path string) { run(harness.LastBinary(t), "push", path) },
+		syncOnce: func(path string) bool {
+			run(harness.Binary(t), "sync", "--once", "--data", t.TempDir(), path)
+			return true
+		},
+		readable: func() commits {
+			harness.AwaitSettled(t, cluster.Admin)
+			readable := commits{}
+			_, err := ann.Export(t.Context(), "repo:o/r ref:*", func(found *api.ExportFile) error {
+				readable[found.Ref] = found.Commit
+				return nil
+			})
+			require.NoError(t, err)
+			return readable
+		},
 		refuse: refuses.Store,
 		paths: func() (paths []string) {
 			harness.AwaitSettled(t, cluster.Admin)

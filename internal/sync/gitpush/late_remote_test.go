@@ -31,7 +31,7 @@ func TestASharedRepositoryThatGainsItsFirstRemoteIsFollowed(t *testing.T) {
 			waitsFor := func(script string) {
 				t.Helper()
 				before := s.Files("o/r")
-				require.Contains(t, pushByPath(t, s, repo).Stale, "'git push' or 'git pull'")
+				require.Contains(t, pushByPath(t, s, repo).Stale, "'git push'")
 				require.Equal(t, before, s.Files("o/r"))
 				runScript(repo, script)
 				require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale)
@@ -45,7 +45,10 @@ func TestASharedRepositoryThatGainsItsFirstRemoteIsFollowed(t *testing.T) {
 
 			s.PushOnly = false
 			runScript(upstream, "c theirs")
-			waitsFor("git pull")
+			require.Empty(t, pushByPath(t, s, repo).Stale)
+			require.NotContains(t, s.Files("o/r"), "theirs")
+			runScript(repo, "git pull")
+			givesOriginsMain(t, s, repo, upstream)
 		})
 	}
 }
@@ -75,7 +78,7 @@ func TestRefsMoveOnlyWhereACloneAndItsLateRemoteAgree(t *testing.T) {
 	require.Empty(t, w.pushes(want).Stale)
 
 	runScript(upstream, "git switch -c private; c key; git tag --force v1; git tag --delete v2; git switch main")
-	require.NotEmpty(t, w.pushes(want).Stale)
+	require.Len(t, w.pushes(want).WithheldRefs, 2)
 	runScript(repo, "git tag --delete v2; git fetch --force --tags")
 	require.Empty(t, w.pushes(commits{"refs/tags/v1": upstream.Git("rev-parse", "v1")}).Stale)
 }

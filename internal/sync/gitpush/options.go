@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -89,10 +91,17 @@ type Result struct {
 	Pending bool `json:"pending,omitzero"`
 	// Withheld says why Options.Public didn't apply, or is "".
 	Withheld string `json:"-"`
-	// OriginRef is the ref of the clone's origin that Commit came from, since others can read the repository. Otherwise it is "".
+	// OriginRef is the branch of the clone's origin that its readers follow, if it has any. Otherwise it is "".
 	OriginRef string `json:"origin_ref,omitempty"`
 	// Stale says why the repository is behind its clone, and what ends that. It is "" if it isn't behind.
 	Stale string `json:"stale,omitempty"`
+	// IsVouched says that the source has evidence for Commit.
+	IsVouched bool `json:"-"`
+	// IsWithheld says that its readers get none of it, and WithheldRefs has the refs that this push has taken from them.
+	IsWithheld   bool     `json:"withheld,omitzero"`
+	WithheldRefs []string `json:"withheld_refs,omitempty"`
+	// TurnedPrivate says that it was public until this push found that its clone's origin refuses strangers.
+	TurnedPrivate bool `json:"turned_private,omitzero"`
 	RefOutcome
 	// History is nil if the repository has none. HistoryErr is why that isn't up to date. The rest of the push stands all the same.
 	History    *HistoryResult `json:"history,omitzero"`
@@ -108,8 +117,26 @@ type Result struct {
 	needsAnswer bool
 	// audience is the repository's, as the push found it.
 	audience audience
-	// isUnconfirmed says that the push has asked for Repo.Unconfirmed.
-	isUnconfirmed bool
+}
+
+// waitFor takes an error for which IsWaiting holds.
+func (r *Result) waitFor(why error) {
+	r.awaited = awaitedBy(why)
+	r.Stale = fmt.Sprintf("%v; until then, 'spur push --repo %s' gives its readers HEAD", why, r.Repo)
+}
+
+// Warnings says in sentences what a push has taken from readers.
+func (r Result) Warnings() (lines []string) {
+	if r.TurnedPrivate {
+		lines = append(lines, fmt.Sprintf("%s is now private, since %v; 'spur repo set --public' opens it all the same", r.Repo, ErrTurnedPrivate))
+	}
+	if r.IsWithheld {
+		lines = append(lines, fmt.Sprintf("%s is withheld from its readers, since its source doesn't vouch for the indexed commit", r.Repo))
+	}
+	if len(r.WithheldRefs) > 0 {
+		lines = append(lines, fmt.Sprintf("%s withholds from its readers what its source no longer has: %s", r.Repo, strings.Join(r.WithheldRefs, ", ")))
+	}
+	return lines
 }
 
 // IsOf reports whether the server has this HEAD, which is "" if there is no branch.

@@ -36,6 +36,7 @@ func sharedClone(t *testing.T) (s *pushtest.Server, repo, upstream, fork pushtes
 	fork.Commit(files{"a": "secret"})
 	pushUnnamed(t, s, repo.Path)
 	s.Share("o/r")
+	givesOriginsMain(t, s, repo, upstream)
 	return s, repo, upstream, fork
 }
 
@@ -54,14 +55,29 @@ func givesOriginsMain(t *testing.T, s *pushtest.Server, repo, upstream pushtest.
 	t.Helper()
 	result := pushByPath(t, s, repo)
 	require.Equal(t, upstream.Git("rev-parse", "main"), s.Repo("o/r").AcknowledgedCommit)
+	require.False(t, s.Repo("o/r").ReadersWait)
 	require.Equal(t, "refs/heads/main", result.OriginRef)
 	return result
+}
+
+// withholds checks that a push by the path leaves the readers with nothing, and the server with its files.
+func withholds(t *testing.T, s *pushtest.Server, repo pushtest.Dir) {
+	t.Helper()
+	before := s.Files("o/r")
+	result := pushByPath(t, s, repo)
+	require.True(t, result.IsWithheld)
+	require.NotEmpty(t, result.Stale)
+	require.Nil(t, s.Readable("o/r"))
+	require.Equal(t, before, s.Files("o/r"))
 }
 
 // waitsForGitPush checks that a clone's HEAD reaches readers once upstream has it, and no sooner.
 func waitsForGitPush(t *testing.T, s *pushtest.Server, repo, upstream pushtest.Dir) {
 	t.Helper()
-	require.Contains(t, givesOriginsMain(t, s, repo, upstream).Stale, "'git push'")
+	stale := givesOriginsMain(t, s, repo, upstream).Stale
+	if repo.Git("branch", "--show-current") == "main" {
+		require.Contains(t, stale, "'git push'")
+	}
 	repo.Git("push", "--force", upstream.Path, "HEAD:main")
 	require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale)
 	require.Equal(t, repo.Git("rev-parse", "HEAD"), s.Repo("o/r").AcknowledgedCommit)
@@ -136,7 +152,8 @@ func TestAForksWorkReachesNoReaderHoweverItIsCopied(t *testing.T) {
 			runScript(repo, script)
 			for _, pushOnly := range []bool{true, false} {
 				s.PushOnly = pushOnly
-				require.NotEmpty(t, givesOriginsMain(t, s, repo, upstream).Stale)
+				isOnMain := repo.Git("branch", "--show-current") == "main"
+				require.Equal(t, isOnMain, givesOriginsMain(t, s, repo, upstream).Stale != "", "other work leaves readers behind in nothing")
 				require.Equal(t, files{"a": "1"}, s.Files("o/r"))
 			}
 		})
@@ -160,44 +177,130 @@ func TestASubtreeReachesReadersAfterGitPush(t *testing.T) {
 	waitsForGitPush(t, s, repo, upstream)
 }
 
-func TestReadersGetWhatOriginListsThoughTheCloneLacksIt(t *testing.T) {
+func TestReadersGetNoCommitThatTheCloneHasNotCheckedOut(t *testing.T) {
 	tier.Integration(t)
 	for _, flag := range []string{"--no-local", "--bare", "--depth=1", "--filter=blob:none", "--filter=tree:0"} {
 		t.Run(flag, func(t *testing.T) {
 			s, repo, upstream, _ := sharedClone(t)
 			upstream.Git("config", "uploadpack.allowFilter", "true")
 			repo.Git("remote", "set-url", "origin", "file://"+upstream.Path)
-			push(t, s, "o/r", repo.Path)
+			cloneAfresh := func() {
+				require.NoError(t, os.RemoveAll(repo.Path))
+				upstream.Git("clone", flag, "file://"+upstream.Path, repo.Path)
+			}
 			upstream.Commit(files{"a": "2"})
 			upstream.Commit(files{"a": "3"})
-			require.NoError(t, os.RemoveAll(repo.Path))
-			upstream.Git("clone", flag, "file://"+upstream.Path, repo.Path)
+			cloneAfresh()
 			givesOriginsMain(t, s, repo, upstream)
 
 			secret := upstream.Commit(files{"key": "secret"})
-			require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale)
+			require.Empty(t, pushByPath(t, s, repo).Stale)
 			require.NotContains(t, repo.Git("cat-file", "--batch-all-objects", "--batch-check"), secret, "the clone stays as it is")
-			upstream.Git("reset", "--hard", "HEAD~")
-			upstream.Commit(files{"b": "4"})
-			givesOriginsMain(t, s, repo, upstream)
-			require.Equal(t, files{"a": "3", "b": "4"}, s.Files("o/r"))
+			if flag != "--bare" {
+				repo.Git("fetch")
+				pushByPath(t, s, repo)
+			}
+			require.Equal(t, files{"a": "3"}, s.Readable("o/r"))
 
-			upstream.Commit(files{"dir/c": "5"})
-			repo.Git("fetch")
+			upstream.Git("reset", "--hard", "HEAD~2")
+			upstream.Commit(files{"b": "4"})
+			withholds(t, s, repo)
+			cloneAfresh()
 			givesOriginsMain(t, s, repo, upstream)
-			require.Equal(t, "5", s.Files("o/r")["dir/c"])
+			require.Equal(t, files{"a": "2", "b": "4"}, s.Readable("o/r"))
 		})
 	}
 }
 
-func TestACommitThatOriginHasReplacedLeavesTheIndex(t *testing.T) {
+func TestACommitThatOriginHasLostIsWithheldUntilItIsBackOrReplaced(t *testing.T) {
+	for _, pushOnly := range []bool{false, true} {
+		t.Run(fmt.Sprint("a token that can only push: ", pushOnly), func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			s.PushOnly = pushOnly
+			secret := upstream.Commit(files{"key": "secret"})
+			repo.Git("pull")
+			givesOriginsMain(t, s, repo, upstream)
+			upstream.Git("reset", "--hard", "HEAD~")
+			withholds(t, s, repo)
+			upstream.Git("reset", "--hard", secret)
+			require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale)
+
+			upstream.Git("reset", "--hard", "HEAD~")
+			runScript(repo, "git fetch; git reset --hard origin/main")
+			givesOriginsMain(t, s, repo, upstream)
+			require.Equal(t, files{"a": "1"}, s.Readable("o/r"))
+		})
+	}
+}
+
+func TestACleanedCloneNeverGivesWhatItTookOut(t *testing.T) {
+	for name, isNamed := range map[string]bool{"it was pushed by name": true, "it was private": false} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+			upstream.Commit(files{"key": "secret"})
+			runScript(repo, "git pull; git rm key; git commit -m clean")
+			pushByPath(t, s, repo)
+			w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Public: new(true)}}
+			_, err := w.try()
+			require.ErrorContains(t, err, "isn't made public")
+			if isNamed {
+				push(t, s, "o/r", repo.Path)
+			}
+			s.Share("o/r")
+			for _, script := range []string{"true", "git reset --hard origin/main", "git reflog expire --expire=now --all; git gc --prune=now"} {
+				runScript(repo, script)
+				require.Equal(t, isNamed && script == "true", pushByPath(t, s, repo).Stale == "")
+				require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+				require.Equal(t, isNamed, s.Readable("o/r") != nil)
+			}
+		})
+	}
+}
+
+func TestTheFirstCheckAfterAnUpgradeWithholdsWhatTheCloneNeverHad(t *testing.T) {
 	s, repo, upstream, _ := sharedClone(t)
+	s.ForgetEvidence("o/r")
+	givesOriginsMain(t, s, repo, upstream)
+	require.Equal(t, api.EvidenceOrigin, s.Repo("o/r").Evidence)
+
 	upstream.Commit(files{"key": "secret"})
 	repo.Git("pull")
 	givesOriginsMain(t, s, repo, upstream)
-	upstream.Git("reset", "--hard", "HEAD~")
+	repo.Git("reset", "--hard", "HEAD~") // The last release would have fetched it.
+	s.ForgetEvidence("o/r")
+	withholds(t, s, repo)
+	repo.Git("pull")
 	givesOriginsMain(t, s, repo, upstream)
-	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+}
+
+func TestACloneWithAnotherOriginIsStaleWhateverItsHead(t *testing.T) {
+	for _, script := range []string{"git remote set-url origin ../moved", "git remote remove origin"} {
+		t.Run(script, func(t *testing.T) {
+			s, repo, _, _ := sharedClone(t)
+			runScript(repo, script)
+			require.Contains(t, pushByPath(t, s, repo).Stale, "--repo")
+			require.EqualValues(t, api.AwaitsNamedPush, s.Repo("o/r").SyncError)
+			push(t, s, "o/r", repo.Path)
+			require.False(t, s.Repo("o/r").Stale)
+		})
+	}
+}
+
+func TestAPushFromAShallowCloneNotesTheFirstCommit(t *testing.T) {
+	_, repo, upstream, _ := sharedClone(t)
+	s := pushtest.NewServer(t)
+	runJob := func() {
+		require.NoError(t, os.RemoveAll(repo.Path))
+		upstream.Git("clone", "--depth=1", "file://"+upstream.Path, repo.Path)
+		(&withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Public: new(true)}}).pushes(commits{})
+	}
+	upstream.Commit(files{"key": "secret"})
+	runJob()
+	upstream.Git("reset", "--hard", "HEAD~")
+	upstream.Commit(files{"b": "clean"})
+	runJob()
+	require.Equal(t, files{"a": "1", "b": "clean"}, s.Readable("o/r"))
 }
 
 func TestARepositoryKeepsItsCommitWhileOriginIsAway(t *testing.T) {
@@ -217,6 +320,7 @@ func TestAnOriginThatHasLostItsBranchesEmptiesNothing(t *testing.T) {
 	s, repo, upstream, _ := sharedClone(t)
 	upstream.Git("update-ref", "-d", "refs/heads/main")
 	require.Contains(t, pushByPath(t, s, repo).Stale, "lists no branch")
+	withholds(t, s, repo)
 	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
 }
 
@@ -234,32 +338,61 @@ func TestAnotherProjectAtOriginsURLGetsNoReaders(t *testing.T) {
 	s, repo, upstream, _ := sharedClone(t)
 	require.NoError(t, os.RemoveAll(upstream.Path))
 	pushtest.Init(t, upstream.Path).Commit(files{"payroll": "secret"})
-	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	withholds(t, s, repo)
 	require.NoError(t, os.RemoveAll(repo.Path))
 	upstream.Git("clone", upstream.Path, repo.Path)
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
 }
 
-func TestTheCloneChoosesAmongOriginsRefs(t *testing.T) {
+func TestReadersFollowOneBranchAndNeverGoBack(t *testing.T) {
 	s, repo, upstream, _ := sharedClone(t)
-	runScript(upstream, "git switch -c stable; c b; git tag -m v1 v1; c cc; git switch main; c ddd")
-	repo.Git("fetch")
-	for _, step := range []struct{ checkout, ref, branch string }{
-		{"stable", "refs/heads/stable", "stable"},
-		{"v1", "refs/tags/v1", "HEAD"},
-		{"origin/main", "refs/heads/main", "main"},
-		{"origin/stable", "refs/heads/stable", "stable"},
-		{"origin/main~", "refs/heads/main", "main"},
-	} {
-		repo.Git("checkout", step.checkout)
-		require.Equal(t, step.ref, pushByPath(t, s, repo).OriginRef)
-		require.Equal(t, upstream.Git("rev-parse", step.ref+"^{}"), s.Repo("o/r").AcknowledgedCommit)
-		require.Equal(t, step.branch, s.Repo("o/r").Branch)
+	runScript(upstream, "git switch -c stable; c b; git tag -m v1 v1; c cc; git switch main; c ddd; c eeee")
+	runScript(repo, "git pull")
+	givesOriginsMain(t, s, repo, upstream)
+	for _, checkout := range []string{"stable", "v1", "origin/main", "origin/stable", "origin/main~", "main"} {
+		repo.Git("checkout", checkout)
+		require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale, checkout)
+		require.Equal(t, "main", s.Repo("o/r").Branch)
+	}
+
+	indexed := s.Files("o/r")
+	runScript(upstream, "c theirs")
+	runScript(repo, "echo mine >theirs; git add -A; git commit -m mine; ! git pull --rebase")
+	require.Contains(t, pushByPath(t, s, repo).Stale, "checkout")
+	require.Equal(t, indexed, s.Readable("o/r"), "HEAD is only passing by")
+	repo.Git("rebase", "--skip")
+	givesOriginsMain(t, s, repo, upstream)
+
+	repo.Git("checkout", "stable")
+	push(t, s, "o/r", repo.Path)
+	require.Equal(t, "refs/heads/stable", pushByPath(t, s, repo).OriginRef)
+	upstream.Git("branch", "-D", "stable")
+	withholds(t, s, repo)
+	repo.Git("checkout", "main")
+	givesOriginsMain(t, s, repo, upstream)
+}
+
+func TestABranchThatWasCheckedOutStaysIndexed(t *testing.T) {
+	for name, readers := range map[string][]string{"shared": {"user:ann"}, "private": {}} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			s.Patch("o/r", api.RepoPatch{Readers: &readers})
+			runScript(upstream, "git switch -c release/1; c b; git switch main")
+			runScript(repo, "git fetch; git branch release/1 origin/release/1")
+			w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "release/*", "")}}
+			want := commits{"refs/heads/release/1": upstream.Git("rev-parse", "release/1")}
+			w.pushes(want)
+			for _, branch := range []string{"release/1", "main"} {
+				require.NoError(t, os.RemoveAll(repo.Path))
+				upstream.Git("clone", "--no-local", "--single-branch", "--branch", branch, upstream.Path, repo.Path)
+				w.pushes(want)
+			}
+		})
 	}
 }
 
-func TestReadersGetOnlyTheRefsThatOriginLists(t *testing.T) {
+func TestReadersGetOnlyTheRefsThatTheCloneAndItsOriginHave(t *testing.T) {
 	tier.Integration(t)
 	for _, pushOnly := range []bool{false, true} {
 		t.Run(fmt.Sprint("a token that can only push: ", pushOnly), func(t *testing.T) {
@@ -269,18 +402,23 @@ func TestReadersGetOnlyTheRefsThatOriginLists(t *testing.T) {
 			runScript(upstream, "git branch unwanted; git tag blob HEAD:a; git switch --orphan pages; c b; git switch main")
 			repo.Git("fetch", "--tags")
 			repo.Git("fetch", fork.Path, "main:refs/tags/v1")
-			w.commitOn(files{"key": "secret"}, "pages")
+			repo.Git("branch", "pages", "origin/pages")
 			want := commits{"refs/heads/pages": upstream.Git("rev-parse", "pages")}
 			left := w.pushes(want).LeftOut
 			require.Len(t, left, 1)
 			require.Equal(t, "refs/tags/v1", left[0].Ref)
+			runScript(repo, "git switch pages; c key; git switch main")
+			runScript(upstream, "git switch pages; c cc; git switch main")
+			require.Len(t, w.pushes(want).LeftOut, 2)
 
-			t.Log("A ref that was pushed by name stays until the next push without the name.")
+			t.Log("A ref that was pushed by name isn't the origin's to withdraw.")
 			repo.Git("branch", "mine")
 			_, err := tryPush(t, s, "o/r", repo.Path, gitpush.Options{Refs: gitpush.Selecting(t, "mine", "")})
 			require.NoError(t, err)
 			require.Contains(t, s.Refs("o/r"), "refs/heads/mine")
-			require.Equal(t, []string{"refs/heads/mine"}, w.pushes(want).DeletedRefs)
+			want["refs/heads/mine"] = repo.Git("rev-parse", "mine")
+			w.pushes(want)
+			require.NotNil(t, s.Readable("o/r:refs/heads/mine"))
 
 			repo.Git("branch", "-D", "pages")
 			w.pushes(want)
@@ -337,7 +475,7 @@ func TestARepositoryThatIsSharedBeforeItsFirstCommitIsFollowed(t *testing.T) {
 	}
 }
 
-func TestPublicOpensOnlyWhatOriginLists(t *testing.T) {
+func TestPublicOpensOnlyWhatOriginHasToo(t *testing.T) {
 	for _, isNew := range []bool{false, true} {
 		t.Run(fmt.Sprint("new: ", isNew), func(t *testing.T) {
 			_, repo, upstream, fork := sharedClone(t)
@@ -354,6 +492,11 @@ func TestPublicOpensOnlyWhatOriginLists(t *testing.T) {
 			require.True(t, s.Files("o/r") == nil || !s.Repo("o/r").Public)
 
 			require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+			_, err = w.try()
+			require.ErrorContains(t, err, "isn't made public")
+			require.True(t, s.Files("o/r") == nil || !s.Repo("o/r").Public)
+
+			repo.Git("switch", "main")
 			w.pushes(commits{})
 			require.True(t, s.Repo("o/r").Public)
 			require.Equal(t, files{"a": "1"}, s.Files("o/r"))
@@ -361,7 +504,7 @@ func TestPublicOpensOnlyWhatOriginLists(t *testing.T) {
 	}
 }
 
-func TestAGrantDuringTheUploadGivesOriginsCommit(t *testing.T) {
+func TestAGrantDuringTheUploadKeepsAnUnpushedCommitOut(t *testing.T) {
 	s, repo, upstream, fork := sharedClone(t)
 	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
 	repo.CheckOut(fork)
@@ -372,8 +515,10 @@ func TestAGrantDuringTheUploadGivesOriginsCommit(t *testing.T) {
 func TestACommitThatOriginDropsDuringItsUploadDoesNotStay(t *testing.T) {
 	s, repo, upstream, _ := sharedClone(t)
 	upstream.Commit(files{"key": "secret"})
+	repo.Git("pull")
 	s.BeforeNextPush(func() { upstream.Git("reset", "--hard", "HEAD~") })
-	givesOriginsMain(t, s, repo, upstream)
+	require.True(t, pushByPath(t, s, repo).IsWithheld)
+	require.Nil(t, s.Readable("o/r"))
 }
 
 func TestOriginIsAskedOnlyForReaders(t *testing.T) {
@@ -395,7 +540,7 @@ func TestOriginIsAskedOnlyForReaders(t *testing.T) {
 	}
 	require.Zero(t, requests.Load())
 	s.Share("o/r")
-	givesOriginsMain(t, s, repo, upstream)
+	withholds(t, s, repo)
 	require.NotZero(t, requests.Load())
 }
 
@@ -406,7 +551,8 @@ func TestAskingOriginRunsNothingThatTheCloneNames(t *testing.T) {
 	repo.Git("config", "remote.origin.uploadpack", "touch "+mark)
 	repo.Git("config", "core.alternateRefsCommand", "touch "+mark)
 	upstream.Commit(files{"a": "2"})
-	givesOriginsMain(t, s, repo, upstream)
+	require.Equal(t, "refs/heads/main", pushByPath(t, s, repo).OriginRef)
+	require.Equal(t, files{"a": "1"}, s.Readable("o/r"))
 	require.NoFileExists(t, mark)
 }
 
@@ -509,14 +655,14 @@ func TestReadersOfAnOrphanBranchDoNotGetTheRestOfItsOrigin(t *testing.T) {
 	givesOriginsMain(t, s, repo, upstream)
 	runScript(repo, "git switch --orphan public; c clean")
 	push(t, s, "o/r", repo.Path)
-	for _, script := range []string{"true", "git push origin public; git switch main"} {
+	for _, script := range []string{"true", "git switch main", "git push origin public"} {
 		runScript(repo, script)
-		require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
-		require.Equal(t, files{"clean": "clean_word\n"}, s.Files("o/r"))
+		pushUnnamed(t, s, repo.Path)
+		require.Equal(t, files{"clean": "clean_word\n"}, s.Readable("o/r"))
 	}
 }
 
-func TestARefThatOriginHasDeletedLeavesTheIndex(t *testing.T) {
+func TestARefThatOriginLacksIsWithheldUntilTheCloneLacksItToo(t *testing.T) {
 	for _, pushOnly := range []bool{false, true} {
 		t.Run(fmt.Sprint("a token that can only push: ", pushOnly), func(t *testing.T) {
 			s, repo, upstream, _ := sharedClone(t)
@@ -531,7 +677,18 @@ func TestARefThatOriginHasDeletedLeavesTheIndex(t *testing.T) {
 			require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away")))
 			require.NotEmpty(t, w.pushes(want).Stale, "only an origin that answers has lost a ref")
 			require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
-			require.Len(t, w.pushes(commits{}).LeftOut, 2)
+			require.NotNil(t, s.Readable("o/r:refs/tags/v1"))
+			require.Equal(t, []string{"refs/heads/t", "refs/tags/v1"}, w.pushes(want).WithheldRefs)
+			require.Nil(t, s.Readable("o/r:refs/heads/t"))
+			require.Nil(t, s.Readable("o/r:refs/tags/v1"))
+
+			runScript(repo, "git push origin t; git tag -d v1")
+			if !pushOnly {
+				delete(want, "refs/tags/v1")
+			}
+			w.pushes(want)
+			require.NotNil(t, s.Readable("o/r:refs/heads/t"), "the origin may only have hidden it")
+			require.Nil(t, s.Readable("o/r:refs/tags/v1"))
 		})
 	}
 }
@@ -559,6 +716,7 @@ func TestOriginIsAskedWithTheLoginThatTheCloneUses(t *testing.T) {
 	follows := func() {
 		t.Helper()
 		upstream.Commit(nil)
+		repo.Git("pull", upstream.Path)
 		givesOriginsMain(t, s, repo, upstream)
 	}
 
@@ -596,10 +754,11 @@ func TestACloneThatIsBehindFetchesNothingWhileItsOriginRests(t *testing.T) {
 		requests.Store(0)
 		result, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
 		require.NoError(t, err)
-		require.Equal(t, upstream.Git("rev-parse", "main"), result.Commit)
+		require.Equal(t, repo.Git("rev-parse", "main"), result.Commit)
 		require.Empty(t, result.Stale)
 		return requests.Load()
 	}
+	requestsOfAPush()
 	listing := requestsOfAPush()
 	upstream.Commit(files{"a": "2"})
 	require.Greater(t, requestsOfAPush(), listing)
@@ -629,7 +788,8 @@ func TestASecretLeavesThoughItIsScrubbedBeforeTheFirstSharedPush(t *testing.T) {
 			runScript(repo, scene.after)
 			repo.Prune()
 			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
-			require.NotContains(t, s.Files("o/r"), "key")
+			require.NotContains(t, s.Readable("o/r"), "key")
+			require.Equal(t, name == "no remote", s.Readable("o/r") != nil, "a clone that has lost the indexed commit can't show that HEAD isn't older")
 		})
 	}
 }
@@ -710,4 +870,35 @@ func TestNoLoginGoesWhereTheCloneWouldNotSendIt(t *testing.T) {
 	repo.Git("config", "http.followRedirects", "false")
 	require.NotEmpty(t, pushByPath(t, s, repo).Stale)
 	require.Zero(t, logins.Load(), "the clone follows no redirect")
+}
+
+func TestGitConfigLeadsNoPushToAnotherOriginAndGetsNoPassword(t *testing.T) {
+	s, home := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"config": ""})
+	t.Setenv("GIT_CONFIG", home.Join("config"))
+	t.Setenv("GIT_CONFIG_GLOBAL", home.Join("config"))
+	for _, name := range []string{"first", "second"} {
+		upstream := pushtest.Init(t, filepath.Join(t.TempDir(), `an "odd\" name`))
+		upstream.Commit(files{"a": name})
+		repo := pushtest.Folder(t, filepath.Join(t.TempDir(), "o", name), nil)
+		repo.Git("clone", upstream.Path, ".")
+		pushByPath(t, s, repo)
+		s.Share("o/" + name)
+		pushByPath(t, s, repo)
+		require.Equal(t, files{"a": name}, s.Readable("o/"+name))
+	}
+	settings, err := os.ReadFile(home.Join("config"))
+	require.NoError(t, err)
+	require.Empty(t, string(settings))
+}
+
+func TestASecretThatARepositoryWithNoRemoteHasLostIsWithheldThoughItsPushIsRefused(t *testing.T) {
+	s, repo := pushed(t)
+	s.Share("o/r")
+	runScript(repo, "git switch --orphan other; c b")
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	require.NotNil(t, s.Readable("o/r"), "its main still has the commit")
+	repo.Git("branch", "-D", "main")
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	require.Nil(t, s.Readable("o/r"))
+	require.EqualValues(t, api.AwaitsNamedPush, s.Repo("o/r").SyncError)
 }

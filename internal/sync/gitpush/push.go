@@ -10,7 +10,7 @@
 // The server keeps each repository's Origin. A source changes neither the files
 // nor the settings of another's repository, unless the user named that. And a
 // push that only guesses at its repository never reaches readers: see whyGuess.
-// The readers of a clone get what its origin lists, and nothing from before it was shared: see Offer and Source.Confirm.
+// The readers of a clone get only a commit that it has checked out, and that its origin has too: see Inquiry.
 //
 // Branches and tags follow the default branch: see RefFacts and RefPush. So does the history: see PushHistory.
 //
@@ -19,6 +19,7 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,15 +111,17 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 	if err != nil {
 		return Result{}, err
 	}
-	defer func() { source.offer.Close() }()
+	defer func() { source.inquiry.Close() }()
 	err = Patiently(ctx, func() (err error) {
 		result, err = p.push(ctx)
 		return err
 	})
 	result.Withheld, result.cue, result.audience = withheld, p.cue, audienceOf(p.before)
-	result.isUnconfirmed = p.isUnconfirmed && !p.unproved
-	if err == nil {
+	switch {
+	case err == nil:
 		p.reportWait(ctx, result)
+	case api.HasCode(err, api.CodeHasReaders) && p.before != nil:
+		p.reportWait(ctx, Result{Repo: p.before.Name, awaited: api.AwaitsNamedPush})
 	}
 	return result, err
 }
@@ -162,8 +165,11 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	}
 	result, err := p.pushWithRefs(ctx)
 	p.hasLanded = err == nil
-	result.RefOutcome = p.refs
+	result.RefOutcome, result.IsVouched = p.refs, result.Repo != "" && !p.unproved && p.evidence != api.EvidenceNone
 	p.source.lastBranch = p.defaultBranch
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errUnanswered) {
+		_ = p.review(ctx, &result) // The first failure is the one to tell.
+	}
 	if IsWaiting(err) && p.before != nil && (p.before.Public || !options.publishes()) {
 		result = p.waiting(result, err)
 		if p.historyFlag().SettingAfter(p.before).IsWiderThan(p.before.History) {
@@ -175,23 +181,28 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 		return result, p.followHistoryDespite(ctx, &result, err)
 	}
 	if err == nil {
-		p.noteSource(ctx, &result)
+		p.noteSource(&result)
 	}
 	if err == nil && !p.unproved {
 		err = p.recordWebURL(ctx)
 	}
-	if err == nil && options.Base == nil {
-		err = p.confirm(ctx, &result)
+	if err == nil {
+		err = p.forgetOriginsID(ctx)
 	}
 	if err == nil && options.publishes() {
 		result.Pending, err = p.publish(ctx, result)
+	}
+	if p.hasLanded {
+		err = cmp.Or(err, p.review(ctx, &result))
 	}
 	if err == nil {
 		err = p.widenHistory(ctx)
 	}
 	if err == nil {
 		p.source.hasSetHistory = true
-		p.followHistory(ctx, &result)
+		if !p.lacksCommit(ctx, result.Commit) {
+			p.followHistory(ctx, &result)
+		}
 	}
 	if err == nil && options.Wait && (!result.Searchable || result.Pending) {
 		err = await(ctx, p.client, p.source.Name, result.Commit)
@@ -208,26 +219,46 @@ func (p *pusher) waiting(result Result, why error) Result {
 	if result.Repo == "" {
 		result = p.unchanged(p.before)
 	}
-	result.needsAnswer, result.awaited = true, awaitedBy(why)
-	result.Stale = fmt.Sprintf("%v; until then, 'spur push --repo %s' gives its readers HEAD", why, result.Repo)
+	result.needsAnswer = true
+	result.waitFor(why)
 	return result
 }
 
-// noteSource tells in a result where its commit came from.
-func (p *pusher) noteSource(ctx context.Context, result *Result) {
-	offer := p.source.offer
-	if offer != nil && result.IsOf(offer.Commit) {
-		result.OriginRef = offer.Name
+// noteSource tells in a result what its readers follow, and why they are behind.
+func (p *pusher) noteSource(result *Result) {
+	result.TurnedPrivate = p.hasTurnedPrivate
+	if q := p.source.inquiry; q != nil {
+		result.OriginRef = q.followed
+		if q.Wait != nil {
+			result.waitFor(q.Wait)
+		}
 	}
-	if offer != nil && offer.disputed != "" {
-		result.awaited = api.AwaitsAgreement
-		result.Stale = fmt.Sprintf("%v on %s", errDisagrees, offer.disputed)
+	if p.otherClone != "" {
+		result.awaited = api.AwaitsNamedPush
+		result.Stale = fmt.Sprintf("%s %s; if it is the same project, run 'spur push --repo %s' once", p.source.Path, p.otherClone, result.Repo)
 	}
-	if offer != nil && !result.IsOf(offer.head) && offer.lacksLocalWork(ctx) {
-		result.awaited = api.AwaitsGitPush
-		result.Stale = fmt.Sprintf("its clone has commits that its origin's %s lacks; readers get them after 'git push', or 'spur push --repo %s'",
-			api.ShortRef(offer.Name), result.Repo)
+}
+
+// review runs Source.Review, unless that is left to a caller that gives Base. An origin that stops answering leaves the repository stale.
+func (p *pusher) review(ctx context.Context, result *Result) error {
+	if p.options.Base != nil {
+		return nil
 	}
+	reviewed, err := p.source.Review(ctx, p.client, p.before, *result, p.options.Refs)
+	result.IsWithheld, result.WithheldRefs = reviewed.IsWithheld, reviewed.WithheldRefs
+	result.Pending = result.Pending || reviewed.Pending
+	switch {
+	case IsWaiting(err):
+		result.needsAnswer = true
+		result.waitFor(err)
+	case errors.Is(err, errKeepsNoEvidence), errors.Is(err, errSourceMoved):
+		result.needsAnswer, result.awaited, result.Stale = true, api.AwaitsConfirmation, err.Error()
+	case err != nil:
+		return err
+	case result.IsWithheld && result.Stale == "":
+		result.waitFor(errElsewhere)
+	}
+	return nil
 }
 
 type pusher struct {
@@ -240,8 +271,8 @@ type pusher struct {
 	branchNote string
 	// remoteNote is what it is to leave as the ProjectNote, and heldNote as Notes.Held.
 	remoteNote, heldNote string
-	// hasMetReaders is set once the server has refused a guess, so the repository has readers, whether or not this token is shown them.
-	hasMetReaders bool
+	// hasTurnedPrivate is for Result.TurnedPrivate.
+	hasTurnedPrivate bool
 	// cue is for Result.cue.
 	cue string
 	// defaultBranch is the whole name of the branch that the attempt pushes, or "".
@@ -256,8 +287,10 @@ type pusher struct {
 	refs RefOutcome
 	// doubt is what whyGuess says of the attempt.
 	doubt string
-	// isUnconfirmed is the attempt's PushHeader.Unconfirmed.
-	isUnconfirmed bool
+	// evidence vouches for the attempt's commit.
+	evidence api.Evidence
+	// otherClone is WhyOtherClone, if the attempt has nothing new for a shared repository.
+	otherClone string
 	// settings are those that the attempt creates the repository with, or nil.
 	settings *api.FirstSettings
 	// needsDates says that the server may lack the dates of files that the push leaves alone.
@@ -299,8 +332,8 @@ func (p *pusher) pushLatest(ctx context.Context) (Result, error) {
 
 // hasMoved counts a plain folder only if it has gone back, since one with a log in it never rests.
 func (p *pusher) hasMoved(ctx context.Context, pushed Result) bool {
-	if offer := p.source.offer; offer != nil {
-		return offer.hasMoved(ctx)
+	if q := p.source.inquiry; q != nil {
+		return q.hasMoved(ctx)
 	}
 	if !p.source.IsGit() && p.before == nil {
 		return false
@@ -322,7 +355,11 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 			p.uploadAll, refusedBlobs = refusedBlobs, true
 		case api.HasCode(err, api.CodeBaseMismatch), api.HasCode(err, api.CodeChanged):
 		case errors.Is(err, errChanged), errors.Is(err, errSourceMoved):
-		case api.HasCode(err, api.CodeHasReaders) && p.turnsToOrigin(ctx):
+		case errors.Is(err, ErrTurnedPrivate) && p.options.publishes():
+			return result, api.Errorf(api.CodeChanged, "If it should be public all the same, run this again.", "%s is now private, since %v", p.source.Name, err)
+		case errors.Is(err, ErrTurnedPrivate):
+			p.hasTurnedPrivate = true
+		case api.HasCode(err, api.CodeHasReaders) && p.wasJustShared(ctx):
 		default:
 			return result, err
 		}
@@ -330,13 +367,13 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 	return result, fmt.Errorf("gave up after %d attempts: %w", maxAttempts, err)
 }
 
-// turnsToOrigin is called when a guess has been refused. It reports whether the next attempt may do better, by asking the origin.
-func (p *pusher) turnsToOrigin(ctx context.Context) bool {
-	if p.hasMetReaders || IsShared(p.before) || p.options.Base != nil || !p.source.NeedsOrigin(ctx, p.before) {
+// wasJustShared is called when a guess has been refused. It reports whether the next attempt may do better, by asking the origin.
+func (p *pusher) wasJustShared(ctx context.Context) bool {
+	if IsShared(p.before) || p.options.Base != nil || !p.source.NeedsOrigin(ctx, p.before) {
 		return false
 	}
-	p.hasMetReaders = true
-	return true
+	now, err := Lookup(ctx, p.client, p.source.Name)
+	return err == nil && IsShared(now)
 }
 
 func isSourceless(repo *api.Repo) bool { return repo.Source == "" && !IsBlank(repo) }
@@ -363,6 +400,6 @@ func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) err
 		}
 	}
 	header := api.PushHeader{Repo: repo.Name, Commit: api.NoCommit, Base: &repo.AcknowledgedCommit, Full: true, Origin: &origin}
-	_, err := c.Push(ctx, client.Push{Header: header, Wait: wait})
+	_, err := c.Push(ctx, client.Push{Header: withEvidence(header, api.EvidenceNamed), Wait: wait})
 	return err
 }

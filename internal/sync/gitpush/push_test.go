@@ -40,7 +40,7 @@ func push(t *testing.T, s *pushtest.Server, name, path string) gitpush.Result {
 	result, err := tryPush(t, s, name, path, gitpush.Options{})
 	require.NoError(t, err)
 	require.Equal(t, api.Origin{Place: gitpush.LocalPlace(path), Notes: api.Notes{Held: result.Origin.Held, Branch: result.Origin.Branch, Remote: result.Origin.Remote}}, result.Origin)
-	result.Origin = api.Origin{}
+	result.Origin, result.IsVouched = api.Origin{}, false
 	return result
 }
 

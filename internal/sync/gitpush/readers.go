@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -12,9 +11,9 @@ import (
 
 // The checks in this file keep a repository's readers from being shown other code than they were given.
 
-// IsShared reports a repository that others than the admin can read, as far as the caller's token is shown.
+// IsShared reports a repository that others than the admin have been given.
 func IsShared(repo *api.Repo) bool {
-	return repo != nil && (repo.Public || len(repo.Readers) > 0 || repo.ReadersWait)
+	return repo != nil && (repo.Shared || repo.Public || len(repo.Readers) > 0)
 }
 
 const whyUnlistedCommit = "has a commit that its origin isn't known to list"
@@ -25,14 +24,14 @@ const whyUnlistedCommit = "has a commit that its origin isn't known to list"
 // No memory of earlier pushes tells those from honest changes. So a push is sure of its repository only if:
 //
 //   - the user has named that repository;
-//   - the commit is an Offer, from the origin that the server has recorded; or
+//   - an Inquiry has chosen the commit, with the origin that the server has recorded; or
 //   - the source is trusted or has no remote, is the one that the server has recorded, and shares history with the indexed commit.
 //
 // A plain folder that has changed is never sure.
 //
 // A guess may replace what only the admin can read, so that a private folder or a rewritten clone needs no flag.
 // The push says that it is one, and the catalog refuses it if the repository is public or has readers as it lands.
-// That covers a grant during the upload, and readers that this token isn't shown. A proof can't go stale either,
+// That covers a grant during the upload. A proof can't go stale either,
 // since the push lands only on the commit that it was proved against.
 func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) string {
 	source := p.source
@@ -43,8 +42,8 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 	case source.hasHooksName && isUnused(repo):
 		// A hook's name was given once, for what was there then.
 		return ""
-	case source.offer != nil && !isUnused(repo):
-		return cmp.Or(source.WhyOtherClone(ctx, repo), source.offer.doubt)
+	case source.inquiry != nil && !isUnused(repo):
+		return cmp.Or(source.WhyOtherClone(ctx, repo), source.inquiry.doubt)
 	case p.options.Vouches != nil && p.options.Vouches(commit):
 		return ""
 	case isUnused(repo) && (p.options.publishes() || p.options.CreatePublic):
@@ -54,7 +53,7 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 		return "is a mirror whose host hasn't confirmed it"
 	case !isGit:
 		return "is a plain folder, which has no history to prove that it is the same"
-	case source.offer == nil && source.NeedsOrigin(ctx, repo):
+	case source.inquiry == nil && source.NeedsOrigin(ctx, repo):
 		return cmp.Or(source.WhyOtherClone(ctx, repo), whyUnlistedCommit)
 	case p.before != nil && isUnused(repo) && source.hasNoteOf(ctx, repo):
 		return "" // It was shared before its first commit.
@@ -66,15 +65,14 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 	return source.WhyOtherClone(ctx, repo)
 }
 
-// askOriginIfShared gives the source an offer, if it needs one for a repository that has readers or is about to. repo may be nil.
+// askOriginIfShared gives the source an inquiry, if it needs one for a repository that has readers or is about to. repo may be nil.
 func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
 	if p.options.Base != nil {
 		return nil // The caller has done so.
 	}
-	source := p.source
-	source.offer.Close()
-	hasReaders := IsShared(repo) || p.hasMetReaders || p.options.publishes()
-	if !hasReaders || !source.NeedsOrigin(ctx, repo) {
+	source, opens := p.source, p.options.publishes() && (repo == nil || !repo.Public)
+	source.inquiry.Close()
+	if !IsShared(repo) && !opens || !source.NeedsOrigin(ctx, repo) {
 		return nil
 	}
 	switch {
@@ -83,7 +81,7 @@ func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
 		return nil // It is a guess.
 	default:
 		why := source.WhyOtherClone(ctx, repo)
-		if why != "" && !IsShared(repo) && p.options.publishes() {
+		if why != "" && opens {
 			return p.source.errStaysPrivate(why)
 		}
 		if why != "" {
@@ -91,24 +89,14 @@ func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
 		}
 	}
 	p.cue = source.cueToAsk(ctx)
-	_, err := source.AskOrigin(ctx, repo)
-	if IsWaiting(err) && p.options.publishes() && (repo == nil || !repo.Public) {
+	q, err := source.AskOrigin(ctx, p.client, repo, opens)
+	if err == nil && !q.isHead && (opens || IsBlank(repo)) {
+		err = cmp.Or(q.Wait, errElsewhere)
+	}
+	if IsWaiting(err) && opens {
 		return api.Errorf(api.CodeOtherSource, "To publish its HEAD as it is, add --repo "+source.Name+".", "%s isn't made public, since %v", source.Name, err)
 	}
 	return err
-}
-
-// keepsNamedCommit reports a commit that was pushed by name since this source's last push, while its origin has yet to catch up.
-// Without this, `spur up` would undo `spur push --repo` at once.
-func (p *pusher) keepsNamedCommit(ctx context.Context, indexed string) bool {
-	offer := p.source.offer
-	if p.before != nil && p.before.Unconfirmed {
-		return false // A push by name would have confirmed it.
-	}
-	if offer == nil || len(p.source.notNamed) == 0 || slices.Contains(p.source.notNamed, indexed) || indexed == offer.Commit {
-		return false
-	}
-	return offer.upstream.IsAncestor(ctx, offer.Commit, indexed) && offer.upstream.IsAncestor(ctx, indexed, offer.head)
 }
 
 func (s *Source) errStaysPrivate(why string) error {
@@ -168,9 +156,9 @@ func (s *Source) errNotAdopted(repo *api.Repo) error {
 		"%s may have readers, and Spur has no record that it came from %s", repo.Name, s.Origin.Place)
 }
 
-// mayHaveReaders allows for a token that can only push, which isn't shown them.
+// mayHaveReaders allows for a gateway of the last release, which doesn't tell a token that can only push.
 func (p *pusher) mayHaveReaders(ctx context.Context, repo *api.Repo) (bool, error) {
-	if len(repo.Readers) > 0 {
+	if len(repo.Readers) > 0 || repo.Shared && !repo.Public {
 		return true, nil
 	}
 	session, err := p.client.Session(ctx)

@@ -23,7 +23,7 @@ const (
 
 // decideRefs sets dropped and keepsRefs, for a repository that is to get a commit, which is "" for none.
 func (p *pusher) decideRefs(ctx context.Context, repo *api.Repo, commit string) error {
-	if !IsShared(repo) && p.source.offer == nil {
+	if !IsShared(repo) && p.source.inquiry == nil {
 		repo = withoutAncestor(repo) // Every fork has the ancestor, and a private repository takes a fork's commits too.
 	}
 	if !p.options.DropRefs && p.isOrdinary(ctx, repo, commit) {
@@ -77,7 +77,7 @@ func (p *pusher) kinship(ctx context.Context, repo *api.Repo, commit string, ref
 		return sameProject, nil
 	case p.options.DropRefs:
 		return otherProject, nil
-	case p.source.offer != nil && commit != "":
+	case p.source.inquiry != nil && commit != "":
 		return sameProject, nil
 	}
 	indexed := earlierCommits(repo)

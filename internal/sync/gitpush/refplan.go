@@ -19,10 +19,12 @@ type RefFacts struct {
 	AtSource []git.Ref
 	// Default is the whole name of the source's default branch, or "" if that isn't known.
 	Default string
+	// KeepsDefault says that a ref of that name stays, if the server has one, since it will be needed again.
+	KeepsDefault bool
 	// Unseen are those of the server's refs that the source lacks, but can't be shown to have lost.
 	// Each says whether it is stale, since the source's remote has moved it or may have lost it.
 	Unseen map[string]bool
-	// Unlisted are the selected refs of a clone with an offer that its origin doesn't list. They are only reported.
+	// Unlisted are the selected refs of a shared clone whose commits its origin lacks. They are only reported.
 	Unlisted []string
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string
@@ -57,7 +59,7 @@ type LeftOutRef struct {
 
 const (
 	whyUnseen   = "this clone may never have had them, so they stay as they are"
-	whyUnlisted = "others can read it, and its origin doesn't list them; readers get them after 'git push'"
+	whyUnlisted = "others can read it, and its origin lacks their commits; readers get them after 'git push'"
 	whyOutdated = "this clone lacks them, and its remote has moved them or can't be asked; fetch them, or remove them with 'spur repo delete'"
 )
 
@@ -137,13 +139,13 @@ func (f RefFacts) lacking() []api.Ref {
 	})
 }
 
-// candidates returns the source's refs in the order in which they get room. The default branch is indexed already.
+// candidates returns the source's refs in the order in which they get room. The default branch is indexed already, and gets no new ref.
 func (f RefFacts) candidates() []git.Ref {
 	var branches, tags []git.Ref
 	for _, ref := range f.AtSource {
 		if strings.HasPrefix(ref.Name, api.TagPrefix) {
 			tags = append(tags, ref)
-		} else if ref.Name != f.Default {
+		} else if ref.Name != f.Default || f.KeepsDefault && slices.ContainsFunc(f.OnServer, func(held api.Ref) bool { return held.Ref == ref.Name }) {
 			branches = append(branches, ref)
 		}
 	}

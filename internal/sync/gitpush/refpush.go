@@ -76,6 +76,7 @@ func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _
 		if err := outcome.delete(ctx, r.Client, r.Default.Repo, ref); err != nil {
 			return outcome, err
 		}
+		r.Source.inquiry.forget(ref)
 	}
 	r.merged = r.findMerged(ctx, plan.Push)
 	var failure error
@@ -127,6 +128,7 @@ func (r RefPush) update(ctx context.Context, update RefUpdate, waits bool, outco
 	switch {
 	case err == nil:
 		outcome.PushedRefs = append(outcome.PushedRefs, result)
+		r.Source.inquiry.forget(update.Name)
 		return nil
 	case api.HasCode(err, api.CodeBaseMismatch), api.HasCode(err, api.CodeChanged), api.HasCode(err, api.CodeNotFound), errors.Is(err, errSourceMoved):
 		return fmt.Errorf("%w: %w", ErrMoved, err)
@@ -166,7 +168,7 @@ func (r RefPush) send(ctx context.Context, update RefUpdate, waits bool) (result
 	header := api.PushHeader{
 		Repo: api.LongName(r.Default.Repo, update.Name), Base: &update.Base, Origin: &r.Default.Origin, Guess: r.isGuess(ctx, update),
 	}
-	header.Unconfirmed = r.Source.isUnconfirmed(ctx, r.repo())
+	header = withEvidence(header, r.Source.evidenceFor(ctx, r.repo(), update.Ref, header.Guess))
 	if header.Guess && r.Options.publishes() {
 		return Result{}, p.errGuess() // The server would take it, since the repository turns public only afterwards.
 	}
@@ -174,8 +176,8 @@ func (r RefPush) send(ctx context.Context, update RefUpdate, waits bool) (result
 	if update.IsDamaged {
 		base = ""
 	}
-	change := r.Source.content().changes(ctx, base, update.Commit)
-	attributes, err := readAttributes(ctx, r.Source.content(), change)
+	change := r.Source.tree.changes(ctx, base, update.Commit)
+	attributes, err := readAttributes(ctx, r.Source.tree, change)
 	if err != nil {
 		return Result{}, err
 	}
@@ -209,7 +211,7 @@ func (r RefPush) findMerged(ctx context.Context, updates []RefUpdate) []string {
 func (r RefPush) isGuess(ctx context.Context, update RefUpdate) bool {
 	clone, isFolder := r.Source.folderClone()
 	switch {
-	case !isFolder, r.Source.TakeOver, r.Source.offer != nil:
+	case !isFolder, r.Source.TakeOver, r.Source.inquiry != nil:
 		return false
 	case r.Source.NeedsOrigin(ctx, r.repo()), r.whyOtherClone(ctx) != "":
 		return true

@@ -49,7 +49,7 @@ func (p *pusher) stream(ctx context.Context, header api.PushHeader, change chang
 	var result Result
 	lines := func(yield func(api.PushLine, error) bool) {
 		result = Result{Repo: header.Repo, Commit: change.commit, Changed: true, Full: change.full}
-		for file, err := range p.source.content().read(ctx, change.files, firstSight(found.held)) {
+		for file, err := range p.source.tree.read(ctx, change.files, firstSight(found.held)) {
 			line := result.line(file)
 			line.Attributes, line.Date = attributes[file.path], dates.ByPath[file.path]
 			if !yield(line, err) {

@@ -30,19 +30,19 @@ type Source struct {
 	// IsRest says that it is a plain folder of repositories, and stands for the files that lie outside them.
 	IsRest bool
 	// Branch is set for a clone, and is the remote's that it holds.
-	Branch    *git.Branch
+	Branch *git.Branch
+	// Evidence goes with Branch, and is what the mirror knows of the commits.
+	Evidence  api.Evidence
 	tree      tree
 	refMemory RefMemory
-	// offer, while it is set, takes the place of tree.
-	offer *Offer
+	// inquiry, while it is set, chooses the commit that a push sends.
+	inquiry *Inquiry
 	// originHost is the host of its own remote, once that has been opened.
 	originHost string
 	// turns is set while it is pushed beside other sources.
 	turns *turns
-	// notNamed has the commit that its last push sent. If that push failed, it also has the commit that was to be replaced.
-	notNamed []string
-	// lastComparison is that of its last push that had an offer.
-	lastComparison comparison
+	// reaches has the answers of origin.has.
+	reaches map[reach]bool
 	// hasSetHistory says that a push of it has obeyed Options.History.
 	hasSetHistory bool
 	// lastBranch is the whole name of the branch that its last push found it on, or "".
@@ -122,12 +122,4 @@ func (s *Source) ownsAllRefs() bool { return s.hasHooksName && !s.isWorkTree() }
 func (s *Source) IsGit() bool {
 	_, ok := s.tree.(gitTree)
 	return ok
-}
-
-// content returns the tree from which a push reads its files.
-func (s *Source) content() tree {
-	if s.offer != nil {
-		return gitTree{s.offer.upstream.Repo}
-	}
-	return s.tree
 }

@@ -16,8 +16,9 @@ func (s *Source) ListRefs(ctx context.Context, repo *api.Repo, facts *RefFacts) 
 	if err != nil {
 		return nil, err
 	}
-	if s.offer != nil {
-		return local, s.offer.listRefs(ctx, facts, local)
+	facts.KeepsDefault = s.isAwayFromDefault(ctx, facts.Default)
+	if s.inquiry != nil {
+		return local, s.inquiry.listRefs(ctx, facts, local)
 	}
 	facts.AtSource = local
 	unseen, listed := s.unseen(ctx, repo, *facts)
@@ -31,6 +32,21 @@ func (s *Source) ListRefs(ctx context.Context, repo *api.Repo, facts *RefFacts) 
 	}
 	facts.Unseen = unseen
 	return local, ctx.Err()
+}
+
+// isAwayFromDefault reports a clone whose indexed branch isn't known to be its remote's default. The next clone at its path may lack that branch.
+func (s *Source) isAwayFromDefault(ctx context.Context, branch string) bool {
+	clone, isFolder := s.folderClone()
+	if !isFolder || !s.isWorkTree() {
+		return false
+	}
+	urls, _ := clone.Remotes(ctx) // If they can't be read, the push has failed already.
+	tracked := "refs/remotes/" + remotes(urls).ownName() + "/"
+	name := strings.TrimPrefix(branch, api.BranchPrefix)
+	if theirs, err := clone.Run(ctx, "symbolic-ref", tracked+"HEAD"); err == nil {
+		return theirs != tracked+name
+	}
+	return len(urls) > 0 && name != "main" && name != "master"
 }
 
 // unseen keeps a clone from deleting what it never had: an indexed ref may have come from an earlier clone at its path.

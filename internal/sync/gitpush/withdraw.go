@@ -89,7 +89,7 @@ func (f *follower) withdrawFrom(ctx context.Context, source *Source, w *withdraw
 		return err
 	}
 	p := pusher{client: f.Client, source: &Source{Identity: source.Identity, Path: source.Path, tree: plain}}
-	_, err = p.send(ctx, api.PushHeader{Repo: source.Name, Base: &repo.AcknowledgedCommit, Origin: &repo.Origin}, next, attributes)
+	_, err = p.send(ctx, api.PushHeader{Repo: source.Name, Base: &repo.AcknowledgedCommit, Origin: &repo.Origin, Evidence: api.EvidenceOwn}, next, attributes)
 	if err == nil {
 		f.Log.Info("the index now has just the files that are unchanged", "repo", source.Name, "changes", len(lines))
 	}

@@ -29,34 +29,30 @@ func (p *pusher) refuseUnknownRefs(ctx context.Context, pushed Result) error {
 const hintForUnknownRefs = "Give globs that cover such refs, or remove each with 'spur repo delete'. " +
 	"To publish those that this path has, give the repository's name with --repo."
 
-// whyUnknownRefs names a ref on the server that the source doesn't vouch for. It returns "" if there is none.
+// whyUnknownRefs names a ref on the server that readers would get, and that the source doesn't vouch for. It returns "" if there is none.
 func (p *pusher) whyUnknownRefs(ctx context.Context, pushed Result) (string, error) {
 	onServer, err := ListRefs(ctx, p.client, p.source.Name)
 	if err != nil || len(onServer) == 0 {
 		return "", err
 	}
+	if q := p.source.inquiry; q != nil {
+		for _, ref := range slices.DeleteFunc(onServer, api.Ref.IsWithheld) {
+			if has, err := q.origin.has(ctx, ref.Ref, ref.AcknowledgedCommit); !has {
+				return fmt.Sprintf("it has %s at a commit where the origin of %s doesn't", ref.Ref, p.source.Path), err
+			}
+		}
+		return "", nil
+	}
 	var atSource []git.Ref
-	all := func(string) bool { return true }
-	if offer := p.source.offer; offer != nil {
-		atSource = offer.listing.Refs(all)
-	} else if local, isGit := p.source.tree.(gitTree); isGit {
-		atSource, err = local.repo.Refs(ctx, all)
-	}
-	if err != nil {
-		return "", err
-	}
-	holder := p.source.Path
-	if p.source.offer != nil {
-		holder = "the origin of " + holder
+	if local, isGit := p.source.tree.(gitTree); isGit {
+		if atSource, err = local.repo.Refs(ctx, func(string) bool { return true }); err != nil {
+			return "", err
+		}
 	}
 	judge := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options}
 	for _, ref := range onServer {
 		if !slices.Contains(atSource, git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}) {
-			return fmt.Sprintf("it has %s at a commit where %s doesn't", ref.Ref, holder), nil
-		}
-		// A push by name vouches for what it sends. The clone's other refs may be unpushed work, which only --public opens.
-		if p.source.TakeOver && !p.options.publishes() && !p.options.Refs.Has(ref.Ref) {
-			return fmt.Sprintf("its %s came from an earlier push", ref.Ref), nil
+			return fmt.Sprintf("it has %s at a commit where %s doesn't", ref.Ref, p.source.Path), nil
 		}
 		if judge.isGuess(ctx, RefUpdate{Ref: git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}}) {
 			return fmt.Sprintf("its %s may be a fork's or another project's", ref.Ref), nil
@@ -80,7 +76,8 @@ func (p *pusher) pushWithRefs(ctx context.Context) (Result, error) {
 		var isSettled bool
 		isSettled, err = p.pushRefs(ctx, result)
 		switch {
-		case errors.Is(err, ErrMoved):
+		case errors.Is(err, ErrMoved), errors.Is(err, errSourceMoved), errors.Is(err, ErrTurnedPrivate):
+			p.hasTurnedPrivate = p.hasTurnedPrivate || errors.Is(err, ErrTurnedPrivate)
 			// The repository may have another name or source by now.
 			again, err := p.pushLatest(ctx)
 			if err != nil {
@@ -116,7 +113,7 @@ func (p *pusher) pushRefs(ctx context.Context, pushed Result) (isSettled bool, e
 		PushedRefs: append(p.refs.PushedRefs, outcome.PushedRefs...), DeletedRefs: append(p.refs.DeletedRefs, outcome.DeletedRefs...),
 		LeftOut: outcome.LeftOut, Unmatched: facts.unmatched(), listed: local, hasYielded: outcome.hasYielded,
 	}
-	if outcome.hasMetReaders && p.turnsToOrigin(ctx) {
+	if outcome.hasMetReaders && p.wasJustShared(ctx) {
 		return false, ErrMoved
 	}
 	// A clone's refs that were refused as guesses aren't remembered, so the next plan would have them again.

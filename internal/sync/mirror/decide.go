@@ -60,8 +60,6 @@ type facts struct {
 	proofs         map[proof]bool
 	identified     *identified
 	hasAskedOrigin bool
-	// hasTriedConfirming is set by confirmIndexed.
-	hasTriedConfirming bool
 	// changedFrom is the repository before the last change, which gave it the version changedTo.
 	changedFrom      *api.Repo
 	changedTo        string
@@ -88,11 +86,12 @@ type fetched struct {
 	refsErr error
 	// ownRefs are a folder's own. Its refs may differ by what its remote has.
 	ownRefs []git.Ref
-	// unseen and unlisted are those of gitpush.RefFacts.
-	unseen   map[string]bool
-	unlisted []string
-	// isOffer says that all this is from the origin of a clone in a folder, which may lack those commits. See gitpush.Offer.
-	isOffer bool
+	// keepsDefault, unseen and unlisted are those of gitpush.RefFacts.
+	keepsDefault bool
+	unseen       map[string]bool
+	unlisted     []string
+	// isInquired says that all this is what a clone in a folder may give its readers. See gitpush.Inquiry.
+	isInquired bool
 	// redirect is the URL to which the host has sent git, as it does after a rename.
 	redirect string
 	// folder is set for a URL on this machine.
@@ -131,8 +130,9 @@ type pushed struct {
 	commit, ancestor string
 	// outdatesRefs says that the push may have deleted refs that the step has listed.
 	outdatesRefs bool
-	// isProved is that of the push.
+	// isProved and evidence are those of the push.
 	isProved bool
+	evidence api.Evidence
 	// history is the setting that the push has seen to, or "".
 	history api.History
 }
@@ -154,8 +154,6 @@ type (
 	identify struct{ isAwaited bool }
 	// listOrigin asks the origin of a clone in a folder, unless that is trusted or has none.
 	listOrigin struct{}
-	// confirmIndexed ends Repo.Unconfirmed, if the source can vouch for all that is indexed.
-	confirmIndexed struct{}
 	// proof asks whether a claim about the target is true.
 	proof struct {
 		claim claim
@@ -243,7 +241,7 @@ var (
 	mirroring = []rule{
 		rememberPush, followRename, followGates, storeCachedIdentity, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
 		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, askOrigin,
-		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, admitReaders, followHistory, rememberInStep,
+		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, followHistory, rememberInStep,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

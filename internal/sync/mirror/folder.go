@@ -1,31 +1,29 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
-	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// withFoldersRefs adds the selected refs to what was found of a target in a folder. They are its origin's, if that has been asked.
+// withFoldersRefs adds the selected refs to what was found of a target in a folder. They are those that its origin has too, if that has been asked.
 func (s *step) withFoldersRefs(ctx context.Context, found fetched) fetched {
 	if s.selection.IsEmpty() {
 		return found
 	}
 	local, err := s.openLatest()
 	if err == nil {
-		refs := gitpush.RefFacts{Selection: s.selection, OnServer: s.held.onServer}
+		refs := gitpush.RefFacts{Selection: s.selection, OnServer: s.held.onServer, Default: found.branch.Ref}
 		found.ownRefs, err = local.ListRefs(ctx, s.repo, &refs)
-		found.refs, found.unseen, found.unlisted = refs.AtSource, refs.Unseen, refs.Unlisted
+		found.refs, found.keepsDefault, found.unseen, found.unlisted = refs.AtSource, refs.KeepsDefault, refs.Unseen, refs.Unlisted
 	}
 	found.refsErr = err
 	return found
 }
 
-// listOrigin replaces what was found in a clone with what its origin lists.
+// listOrigin replaces what was found in a clone with what its readers may have.
 func (s *step) listOrigin(ctx context.Context) error {
 	s.hasAskedOrigin = true
 	local, err := s.openLatest()
@@ -35,7 +33,10 @@ func (s *step) listOrigin(ctx context.Context) error {
 	if s.repo != nil && local.WhyOtherClone(ctx, s.repo) != "" {
 		return nil // Its origin isn't the recorded one, so the push is refused.
 	}
-	s.offer, err = local.AskOrigin(ctx, s.repo)
+	s.inquiry, err = local.AskOrigin(ctx, s.config.Client, s.repo, !gitpush.IsShared(s.repo))
+	if err == nil && s.inquiry.Wait != nil && (!gitpush.IsShared(s.repo) || gitpush.IsBlank(s.repo)) {
+		err = s.inquiry.Wait
+	}
 	if gitpush.IsWaiting(err) {
 		return api.Errorf(api.CodeHasReaders, s.hintForOrigin(), "%v", err)
 	}
@@ -43,26 +44,7 @@ func (s *step) listOrigin(ctx context.Context) error {
 		return err
 	}
 	s.folder = local
-	listed := fetched{head: s.offer.Commit, isOffer: true}
-	if strings.HasPrefix(s.offer.Name, api.BranchPrefix) {
-		listed.branch = git.Branch{Ref: s.offer.Name}
-	}
-	s.fetched = new(s.withFoldersRefs(ctx, listed))
-	return s.lookAgain(ctx)
-}
-
-// confirmIndexed lets in the readers that a clone's repository was given while it held the clone's own commits.
-func (s *step) confirmIndexed(ctx context.Context) error {
-	s.hasTriedConfirming = true
-	local, err := s.openLatest()
-	if err != nil {
-		return err
-	}
-	whyNot, err := local.Confirm(ctx, s.config.Client, s.repo, s.selection)
-	if err != nil {
-		return err
-	}
-	s.sent.Stale = cmp.Or(whyNot, s.sent.Stale)
+	s.fetched = new(s.withFoldersRefs(ctx, fetched{head: s.inquiry.Commit, branch: git.Branch{Ref: s.inquiry.Name}, isInquired: true}))
 	return s.lookAgain(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -32,7 +33,7 @@ func (w *world) requireStale(why string) {
 	require.GreaterOrEqual(w.t, time.Since(repo.LastChecked), api.DefaultStaleAfter)
 }
 
-func TestASharedCloneInAFolderShowsWhatItsOriginLists(t *testing.T) {
+func TestASharedCloneInAFolderShowsWhatItsOriginHasToo(t *testing.T) {
 	tier.Integration(t)
 	w, clone, author := withCloneInFolder(t)
 	w.pass()
@@ -51,20 +52,31 @@ func TestASharedCloneInAFolderShowsWhatItsOriginLists(t *testing.T) {
 	author.Git("pull", "origin", "main")
 	author.Commit(files{"a": "only the origin has this"})
 	author.Git("push", "origin", "main")
-	w.syncsTo("o/r", files{"a": "only the origin has this"})
+	w.syncsTo("o/r", files{"a": "2"})
 
 	clone.Git("switch", "--orphan", "notes")
 	clone.Commit(files{"a": "secret"})
-	w.syncsTo("o/r", files{"a": "only the origin has this"})
+	w.syncsTo("o/r", files{"a": "2"})
 	clone.Git("push", "origin", "embargoed")
 	w.pass()
 	require.Equal(t, commits{"refs/heads/embargoed": clone.Git("rev-parse", "embargoed")}, w.spur.Refs("o/r"))
+
+	author.Git("push", "--force", "origin", "main~2:main", ":embargoed")
+	w.pass()
+	require.Nil(t, w.spur.Readable("o/r"))
+	author.Git("push", "origin", "main")
+	w.pass()
+	require.Equal(t, files{"a": "2"}, w.spur.Readable("o/r"))
+	require.Nil(t, w.spur.Readable("o/r:refs/heads/embargoed"))
 }
 
 func TestPublicPublishesNoUnpushedCommitOfACloneInAFolder(t *testing.T) {
 	w, clone, _ := withCloneInFolder(t)
 	w.config.Public = true
 	clone.Commit(files{"a": "secret"})
+	require.Error(t, w.once())
+	require.Nil(t, w.spur.Files("o/r"))
+	clone.Git("reset", "--hard", "origin/main")
 	w.syncsTo("o/r", files{"a": "1"})
 	require.True(t, w.isPublic("o/r"))
 }
@@ -94,6 +106,26 @@ func TestACloneAtAListedPathNeedsTrustThoughItsRemoteIsRemoved(t *testing.T) {
 	w.pass()
 	w.spur.Share("o/r")
 	w.requireWaits(clone, "needs your trust")
+	require.Nil(t, w.spur.Readable("o/r"), "it may have commits that were never pushed")
 	clone.Git("remote", "remove", "origin")
 	w.requireWaits(clone, "--once --repo")
+}
+
+func TestASyncLeavesWhatAHookHasPushed(t *testing.T) {
+	w, clone, _ := withCloneInFolder(t)
+	w.pass()
+	w.spur.Share("o/r")
+	w.pass()
+	clone.Commit(files{"a": "only the host has this"})
+	clone.Git("branch", "dev")
+	hook, err := gitpush.Open(clone.Path)
+	require.NoError(t, err)
+	hook.IsHook = true
+	_, err = gitpush.Push(t.Context(), w.spur.Client, hook, gitpush.Options{Refs: w.config.Refs})
+	require.NoError(t, err)
+
+	w.pass()
+	require.Equal(t, files{"a": "only the host has this"}, w.spur.Readable("o/r"))
+	require.NotNil(t, w.spur.Readable("o/r:refs/heads/dev"))
+	require.Empty(t, w.spur.Repo("o/r").SyncError)
 }

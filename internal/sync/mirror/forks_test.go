@@ -321,22 +321,35 @@ func TestAURLIsFollowedThroughRenamesAndBack(t *testing.T) {
 	}
 }
 
-func TestARepositoryWithNoReadersTakesTheIDOfWhatItFollows(t *testing.T) {
+func TestAPublicRepositoryWithNoReadersTakesTheIDOfWhatItFollows(t *testing.T) {
 	tier.Integration(t)
-	for name, isPublic := range map[string]bool{"private": false, "public": true} {
-		t.Run(name, func(t *testing.T) {
-			w, repo := mirroredWithBranch(t)
-			w.config.Public = isPublic
-			w.giveIDs()
-			w.pass()
-			w.forkInPlace(repo)
-			repo.Commit(files{"a": "2"})
-			w.syncsTo("o/r", files{"a": "2"})
-			w.spur.Patch("o/r", api.RepoPatch{Public: new(false), Readers: &[]string{"user:ann"}})
-			repo.Commit(files{"a": "3"})
-			w.syncsTo("o/r", files{"a": "3"})
-		})
-	}
+	w, repo := mirroredWithBranch(t)
+	w.config.Public = true
+	w.giveIDs()
+	w.pass()
+	w.forkInPlace(repo)
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
+	w.spur.Patch("o/r", api.RepoPatch{Public: new(false), Readers: &[]string{"user:ann"}})
+	repo.Commit(files{"a": "3"})
+	w.syncsTo("o/r", files{"a": "3"})
+}
+
+func TestALaterReaderGetsNoForkThatAPrivateMirrorHasFollowed(t *testing.T) {
+	tier.Integration(t)
+	w, repo := mirroredWithBranch(t)
+	w.giveIDs()
+	w.pass()
+	w.forkInPlace(repo)
+	repo.Commit(files{"a": "secret"})
+	w.syncsTo("o/r", files{"a": "secret"})
+	w.spur.Share("o/r")
+	require.Nil(t, w.spur.Readable("o/r"))
+	require.Error(t, w.once())
+	require.Nil(t, w.spur.Readable("o/r"))
+
+	w.nameOnce("o/r", "o/r")
+	require.NotNil(t, w.spur.Readable("o/r"))
 }
 
 func TestAPublicForkGivesItsIDToNoRepositoryWithReaders(t *testing.T) {
@@ -535,7 +548,7 @@ func TestAnUpgradeStoresTheCachedID(t *testing.T) {
 		_, text = w.onlyRecord()
 		require.NotContains(t, text, `"id":"1@`)
 	})
-	t.Run("a private repository still takes another id", func(t *testing.T) {
+	t.Run("a private repository follows another, and keeps its id", func(t *testing.T) {
 		w, repo := sharedWithID(t)
 		w.asBeforeIDs()
 		w.pass()
@@ -543,7 +556,7 @@ func TestAnUpgradeStoresTheCachedID(t *testing.T) {
 		w.forkInPlace(repo)
 		repo.Commit(files{"a": "2"})
 		w.syncsTo("o/r", files{"a": "2"})
-		require.Equal(t, "2", w.spur.Repo("o/r").Origin.HostID)
+		require.Equal(t, "1", w.spur.Repo("o/r").Origin.HostID)
 	})
 	t.Run("a fork that came meanwhile is refused", func(t *testing.T) {
 		w, repo := sharedWithID(t)
@@ -551,4 +564,40 @@ func TestAnUpgradeStoresTheCachedID(t *testing.T) {
 		w.forkInPlace(repo)
 		w.requireRefusedUntilNamed(repo)
 	})
+}
+
+func TestAMirrorThatWaitsWithholdsWhatItsRemoteHasLost(t *testing.T) {
+	tier.Integration(t)
+	w, repo := mirroredWithBranch(t)
+	secret := repo.Commit(files{"key": "secret"})
+	w.pass()
+	w.spur.Share("o/r")
+	repo.Commit(files{"a": "2"})
+	require.Error(t, w.once())
+	require.NotNil(t, w.spur.Readable("o/r:refs/heads/dev"), "the remote has only moved on")
+
+	repo.Git("branch", "-D", "dev")
+	for _, commit := range []string{secret + "~", secret} {
+		repo.Git("reset", "--hard", commit)
+		require.Error(t, w.once())
+		require.Equal(t, commit == secret, w.spur.Readable("o/r") != nil)
+		require.Nil(t, w.spur.Readable("o/r:refs/heads/dev"))
+	}
+	require.Contains(t, w.spur.Files("o/r"), "key")
+	require.Len(t, w.spur.Refs("o/r"), 1)
+}
+
+func TestAPassVouchesForWhatAnUpgradeLeavesWithNoEvidence(t *testing.T) {
+	tier.Integration(t)
+	w, _ := mirroredWithBranch(t)
+	w.giveIDs()
+	w.pass()
+	w.spur.ForgetEvidence("o/r")
+	w.spur.Share("o/r")
+	w.breakAPI()
+	require.Error(t, w.once())
+	require.Nil(t, w.spur.Readable("o/r"))
+	w.giveIDs()
+	w.pass()
+	require.NotNil(t, w.spur.Readable("o/r:refs/heads/dev"))
 }

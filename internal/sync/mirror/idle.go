@@ -54,7 +54,7 @@ func (f *facts) fingerprint() string {
 	}
 	repo := *f.repo
 	lacksHistory := repo.HistoryWithheld || gitpush.DoubtsHistory(&repo, f.target.record.checkedHistory())
-	if repo.Public || repo.Damaged || repo.NeedsDates || lacksHistory || f.known.HiddenVersion != "" {
+	if repo.Public || repo.Damaged || repo.IsWithheld() || repo.NeedsDates || lacksHistory || f.known.HiddenVersion != "" {
 		return ""
 	}
 	kept := api.Repo{

@@ -46,8 +46,8 @@ func (s *step) pushHistory(ctx context.Context) error {
 		return failed.err
 	}
 	local, _ := git.Find(s.target.latest())
-	if s.offer != nil {
-		local = s.offer.Repo()
+	if s.inquiry != nil && !local.Holds(ctx, s.sent.Commit) {
+		return nil // Its readers keep a commit that this clone lacks.
 	}
 	result, err := gitpush.PushHistory(ctx, s.config.Client, local, s.sent, options)
 	isUnchecked := result != nil && !result.IsChecked

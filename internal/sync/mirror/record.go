@@ -53,6 +53,7 @@ type record struct {
 	failedHistory      failedHistory
 	// checkedChain is that of the history, as it was last compared with git's.
 	checkedChain string
+	lastReview   reviewed
 }
 
 func hash(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }

@@ -79,7 +79,7 @@ func (s *step) countIndexed(updates []gitpush.RefUpdate) (count int) {
 // reviewRefs lists the source again after a change, and returns what is left of that change's failure.
 // A ref that has moved or gone since the first listing explains a failed fetch, and needs another step.
 func (s *step) reviewRefs(ctx context.Context, failure error) error {
-	if s.offer != nil || s.noteLimit(failure) || (failure != nil && !gitpush.IsUnreadable(failure)) {
+	if s.inquiry != nil || s.noteLimit(failure) || (failure != nil && !gitpush.IsUnreadable(failure)) {
 		return failure
 	}
 	now := s.target.list(ctx, s.selection)

@@ -202,7 +202,7 @@ func requireSameRepository(f *facts) action {
 
 // originToCheck returns the origin of a repository that came from the target's place, and whether no id says that it is still there.
 func (f *facts) originToCheck() (origin api.Origin, needsCheck bool) {
-	if f.repo == nil || f.takeOver || f.pushed != nil || f.fetched.isOffer { // An offer has made its own check.
+	if f.repo == nil || f.takeOver || f.pushed != nil || f.fetched.isInquired { // An inquiry has made its own check.
 		return origin, false
 	}
 	origin = f.recordedOrigin()
@@ -251,7 +251,7 @@ func pushCommit(f *facts) action {
 		return finish{err}
 	}
 	next := push{storesID: f.mayStoreID() || f.repo.Origin.HasSameID(f.originNow()), isProved: f.mayTakeRepo() && f.whyUnproved() == nil}
-	if f.isNewUnderPublic() && f.isOpenToAll() {
+	if f.isNewUnderPublic() && f.isOpenToAll() && !f.isListedClone() {
 		isPublic, question := f.prove(proof{claim: isUnseen})
 		if question != nil {
 			return question

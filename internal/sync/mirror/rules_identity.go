@@ -14,13 +14,13 @@ import (
 // Git names no repository. A fork that takes a URL and a push to the original can give the very same bytes, so nothing that
 // git shows decides whether readers get a commit. These rules do, from the cluster's origin and the host's answer alone:
 //
-//  1. A repository that only the admin can read follows whatever is at its URL.
+//  1. A repository that only the admin can read follows whatever is at its URL. It keeps its id, so later readers get no other's code.
 //  2. A public mirror gets what anyone can fetch without a login.
 //  3. Any other shared mirror gets a commit only when its host confirms the id that the cluster has stored.
-//  4. A shared clone in a folder shows what its origin lists. See gitpush.Offer.
+//  4. A shared clone in a folder shows what both it and its origin have. See gitpush.Inquiry.
 //  5. Where nothing can be asked, the admin says once that the place is the repository's identity.
 //
-// A mirror that no rule covers waits: it keeps its files and refs, and is reported as stale. The rules
+// A mirror that no rule covers waits: it is reported as stale, and its readers lose what its remote has lost. The rules
 // that close or delete a repository come first, so they never wait. No record or webhook has a say here.
 
 // identified is the outcome of identify. err is why the host gave no id.
@@ -76,8 +76,11 @@ func (f *facts) isShownToStrangers() bool {
 // mayBecomeAnother reports a repository that may take a new identity, since that gives no reader anything: now, or once the remote closes.
 // That includes an empty one which the admin has made for the target's name, and one that the admin names with --once --repo.
 func (f *facts) mayBecomeAnother() bool {
-	if f.takeOver || !gitpush.IsShared(f.repo) || (f.repo.Source == "" && gitpush.IsBlank(f.repo)) {
+	switch {
+	case f.takeOver, f.repo == nil, f.repo.Source == "" && gitpush.IsBlank(f.repo):
 		return true
+	case !gitpush.IsShared(f.repo):
+		return !f.hasOwnRepo() || !f.repo.Origin.HasOtherID(f.originNow())
 	}
 	return len(f.repo.Readers) == 0 && f.isShownToStrangers()
 }
@@ -105,7 +108,7 @@ func askHost(f *facts) action {
 	return nil
 }
 
-// askOrigin is rule 4. From here on, what was fetched is what the clone's origin lists.
+// askOrigin is rule 4. From here on, what was fetched is what the clone's readers may have.
 func askOrigin(f *facts) action {
 	if f.target.path == "" || f.hasAskedOrigin || f.pushed != nil {
 		return nil
@@ -120,14 +123,6 @@ func askOrigin(f *facts) action {
 	}
 	if isPublished || gitpush.IsShared(f.repo) {
 		return listOrigin{}
-	}
-	return nil
-}
-
-// admitReaders follows the pushes to a repository that was a private clone's.
-func admitReaders(f *facts) action {
-	if f.repo != nil && f.repo.Unconfirmed && (f.repo.ReadersWait || f.takeOver) && !f.hasTriedConfirming {
-		return confirmIndexed{}
 	}
 	return nil
 }
@@ -178,6 +173,38 @@ func (f *facts) whyUnproved() error {
 	}
 	hint := "If whatever is there is this repository, run '" + TrustCommand(f.name) + "', or add --trust-sources."
 	return api.Errorf(api.CodeHasReaders, hint, "%s, since others can read it and no id from its host tells it from a fork", waitsForTrust)
+}
+
+// evidence is what vouches for the commits that were fetched from a URL.
+func (f *facts) evidence() api.Evidence {
+	if f.pushed != nil {
+		return f.pushed.evidence
+	}
+	isProved := f.mayTakeRepo() && f.whyUnproved() == nil
+	now := f.originNow()
+	isConfirmed := now.HostID != "" && (!f.hasStoredID() || f.repo.Origin.HasSameID(now))
+	switch {
+	case f.isListedClone(), !isProved && f.hasStoredID():
+		return api.EvidenceNone
+	case !isProved:
+		return api.EvidencePath
+	case isConfirmed, f.target.remote.host != "" && f.isOpenToAll():
+		return api.EvidenceHost
+	case f.hasOwnRepo() && f.repo.Origin.Trusted:
+		return api.EvidenceTrust
+	case f.isTrusted(), f.repo != nil && f.repo.Source == "":
+		return api.EvidenceNamed
+	case f.target.remote.folder != "":
+		return api.EvidenceOwn
+	case f.repo == nil:
+		return api.EvidencePath
+	}
+	return api.EvidenceHost
+}
+
+// isListedClone reports a URL on this machine that has a remote of its own. So it may have commits that were never pushed, and only trust vouches for it.
+func (f *facts) isListedClone() bool {
+	return f.fetched.folder.Remote != "" && !f.takeOver && !f.isTrusted() && !f.isItsOwnOrigin()
 }
 
 // errUntilNamed is a refusal that trust doesn't end.

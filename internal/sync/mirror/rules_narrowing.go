@@ -89,7 +89,7 @@ func requireOwnOrigin(f *facts) action {
 
 func (f *facts) bringsNothingNew() bool {
 	refs, err := f.refPlan()
-	return err == nil && refs.IsEmpty() && f.fetched.head == f.repo.AcknowledgedCommit
+	return err == nil && refs.IsEmpty() && f.fetched.head == f.repo.AcknowledgedCommit && !f.repo.IsWithheld() && len(f.withheldRefs()) == 0
 }
 
 // isVouchedFor reports whether something that only the admin writes ties the server's repository to the target. Its origin

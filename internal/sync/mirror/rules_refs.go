@@ -37,7 +37,7 @@ func (f *facts) refPlan() (gitpush.RefPlan, error) {
 	}
 	refs := gitpush.RefFacts{
 		Selection: f.selection, OnServer: f.held.onServer, Refused: f.held.refused,
-		Default: f.fetched.branch.Ref, Unseen: f.fetched.unseen, Unlisted: f.fetched.unlisted,
+		Default: f.fetched.branch.Ref, KeepsDefault: f.fetched.keepsDefault, Unseen: f.fetched.unseen, Unlisted: f.fetched.unlisted,
 	}
 	var hidden []gitpush.LeftOutRef
 	for _, ref := range f.fetched.refs {

@@ -29,7 +29,7 @@ var (
 	errRestInStep = errors.New("the rest is in step")
 	// errBehind says that a step has succeeded, and that the source has moved on since.
 	errBehind = errors.New("its source has moved on")
-	// errAhead is no failure: readers have what a clone's origin lists, and the clone has more.
+	// errAhead is no failure: readers have all that they may, and their clone differs.
 	errAhead = errors.New("it is stale")
 	// errOutrun says that the source moved on before a step had done its work.
 	errOutrun = errors.New("its source changes faster than it can be fetched")
@@ -46,9 +46,9 @@ type step struct {
 	isBehind bool
 	// usedHistory says that it has fetched into the clone of the whole history, or read it.
 	usedHistory bool
-	// offer is that of the origin of folder, which is the target. Both are nil unless the origin has been asked.
-	offer  *gitpush.Offer
-	folder *gitpush.Source
+	// inquiry is that of folder, which is the target. Both are nil unless its origin has been asked.
+	inquiry *gitpush.Inquiry
+	folder  *gitpush.Source
 }
 
 // follow takes steps until neither the server, the record nor the source has moved during one.
@@ -60,6 +60,8 @@ func (m *Mirror) follow(ctx context.Context, t target, rules []rule) (err error)
 		case errors.Is(err, errBehind):
 			err = nil
 		case errors.Is(err, errOutrun), errors.Is(err, errOvertaken), errors.Is(err, gitpush.ErrMoved), api.HasCode(err, api.CodeChanged):
+		case errors.Is(err, gitpush.ErrTurnedPrivate):
+			m.config.Log.Warn("private, as its clone's origin now refuses strangers"+howToOpen, "path", t.path)
 		case answerIn(err).Header.Get("Retry-After") != "" && !hasWaited:
 			hasWaited = true // The next fetch begins by waiting.
 		default:
@@ -88,9 +90,13 @@ func (s *step) take(ctx context.Context, rules []rule) (err error) {
 	if err := s.locate(ctx); err != nil {
 		return err
 	}
-	defer func() { s.offer.Close() }()
+	defer func() { s.inquiry.Close() }()
 	defer s.leaveHistory(ctx)
 	defer func() { err = s.pushHistoryDespite(ctx, err) }()
+	return s.review(ctx, s.obey(ctx, rules))
+}
+
+func (s *step) obey(ctx context.Context, rules []rule) error {
 	for range maxActions {
 		s.name, s.epoch, s.now = s.id.Name, s.clusterEpoch.Load(), time.Now().UnixMilli()
 		s.surveyed = s.checks.surveyed()
@@ -240,8 +246,6 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.push(ctx, a)
 	case pushRefs:
 		return s.pushRefs(ctx, a.plan)
-	case confirmIndexed:
-		return s.confirmIndexed(ctx)
 	case pushHistory:
 		return s.pushHistory(ctx)
 	case empty:
@@ -459,7 +463,7 @@ func (s *step) push(ctx context.Context, a push) error {
 		t.from.mayTakeOver.Store(false)
 	}
 	s.sent = result
-	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result), isProved: a.isProved, history: s.config.History}
+	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result), isProved: a.isProved, evidence: s.evidence(), history: s.config.History}
 	s.pushed.outdatesRefs = s.takeOver || len(result.DeletedRefs) > 0
 	if result.KeptHistory != "" {
 		s.config.Log.Warn(result.KeptHistory)
@@ -470,7 +474,7 @@ func (s *step) push(ctx context.Context, a push) error {
 	if result.Changed {
 		s.config.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
 		now := t.list(ctx, gitpush.Selection{})
-		s.isBehind = now.err == nil && s.offer == nil && !result.IsOf(now.head) // A remote that has just gone down is the next pass's business.
+		s.isBehind = now.err == nil && s.inquiry == nil && !result.IsOf(now.head) // A remote that has just gone down is the next pass's business.
 		if t.path == "" {
 			t.clone(ctx).tidy(ctx)
 		}
@@ -480,7 +484,7 @@ func (s *step) push(ctx context.Context, a push) error {
 
 // openLatest returns the target's folder or clone, as a source to push.
 func (s *step) openLatest() (*gitpush.Source, error) {
-	if s.offer != nil {
+	if s.inquiry != nil {
 		return s.folder, nil
 	}
 	local, err := gitpush.Open(s.target.latest())
@@ -492,7 +496,7 @@ func (s *step) openLatest() (*gitpush.Source, error) {
 	}
 	local.Identity, local.WebURL = s.id, s.target.webURL()
 	if s.target.path == "" {
-		local.Branch = &s.fetched.branch
+		local.Branch, local.Evidence = &s.fetched.branch, s.evidence()
 	}
 	return local, nil
 }
@@ -502,8 +506,11 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	if err != nil {
 		return gitpush.Result{}, err
 	}
-	if a.storesID {
+	switch {
+	case a.storesID:
 		local.Origin = s.originNow()
+	case s.target.listed == nil && s.hasOwnRepo() && s.repo.Origin.HasOtherID(s.origin):
+		local.Origin.HostID, local.Origin.Created = "", 0 // It is private, and keeps the id that it has.
 	}
 	local.Origin.Notes = a.notes
 	if a.public {

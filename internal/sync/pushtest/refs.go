@@ -40,7 +40,7 @@ func (s *Server) listRefs(r *http.Request, _ *json.Decoder) (any, *api.Error) {
 	for _, ref := range slices.Sorted(maps.Keys(parent.refs)) {
 		held := parent.refs[ref]
 		list.Refs = append(list.Refs, api.Ref{
-			Name: api.LongName(parent.Name, ref), Ref: ref, Damaged: held.Damaged,
+			Name: api.LongName(parent.Name, ref), Ref: ref, Damaged: held.Damaged, Standing: held.Standing,
 			AcknowledgedCommit: held.AcknowledgedCommit, IndexedCommit: held.IndexedCommit,
 		})
 	}
@@ -63,12 +63,13 @@ func (s *Server) pushRef(parent *repo, ref string, header api.PushHeader, body *
 		return nil, errInvalid
 	case parent == nil:
 		return nil, errNotFound
-	case header.Guess && (parent.Public || len(parent.Readers) > 0):
-		return nil, &api.Error{Code: api.CodeHasReaders, Message: "has readers"}
 	case header.Origin != nil && *header.Origin != parent.Origin:
 		return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
 	}
 	next := *cmp.Or(parent.refs[ref], s.newRepo(header.Repo))
+	if refusal := parent.takeEvidence(&next, header); refusal != nil {
+		return nil, refusal
+	}
 	if refusal := s.commit(&next, header, body); refusal != nil {
 		return nil, refusal
 	}

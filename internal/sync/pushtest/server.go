@@ -126,7 +126,7 @@ func (s *Server) Repo(name string) api.Repo {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	require.Contains(s.t, s.repos, name)
-	return s.repos[name].Repo
+	return s.repos[name].shown()
 }
 
 // Patch changes settings, as the admin does.
@@ -265,7 +265,7 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 		delete(s.repos, name)
 		s.repos[current.Name] = current
 	}
-	shown := current.Repo
+	shown := current.shown()
 	if s.PushOnly {
 		shown.Readers = nil
 	}
@@ -276,10 +276,12 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 func (r *repo) change(body *json.Decoder) error {
 	given := struct {
 		*api.Repo
-		Source *string     `json:"source"`
-		Origin *api.Origin `json:"origin"`
+		Source *string          `json:"source"`
+		Origin *api.Origin      `json:"origin"`
+		Check  *api.SourceCheck `json:"check"`
 		api.RefFate
 	}{Repo: &r.Repo}
+	was := r.shown()
 	err, before := body.Decode(&given), r.Origin
 	switch {
 	case given.Origin != nil && r.Source != "" && !given.Origin.IsSame(r.Origin) && len(r.refs) > 0 && !given.KeepRefs:
@@ -290,6 +292,7 @@ func (r *repo) change(body *json.Decoder) error {
 		r.Source, r.Origin = *given.Source, api.Origin{Place: *given.Source}
 	}
 	r.SourceConfirmed = r.SourceConfirmed && r.Origin.IsSame(before)
+	r.weigh(was, cmp.Or(given.Check, &api.SourceCheck{}))
 	return err
 }
 
@@ -335,7 +338,7 @@ func (s *Server) list(*http.Request, *json.Decoder) (any, *api.Error) {
 	}
 	var list api.RepoList
 	for _, name := range slices.Sorted(maps.Keys(s.repos)) {
-		list.Repos = append(list.Repos, s.repos[name].Repo)
+		list.Repos = append(list.Repos, s.repos[name].shown())
 	}
 	return list, nil
 }
@@ -389,11 +392,12 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 		return s.pushRef(s.repos[parent], ref, header, body)
 	}
 	next := *cmp.Or(s.repos[header.Repo], s.newRepo(header.Repo))
-	if header.Guess && (next.Public || len(next.Readers) > 0) {
-		return nil, &api.Error{Code: api.CodeHasReaders, Message: "has readers"}
-	}
 	if s.repos[header.Repo] == nil && header.Settings != nil {
 		next.Public, next.Readers = header.Settings.Public, header.Settings.Readers
+		next.CloneOrigin.Unasked = next.Public
+	}
+	if refusal := next.takeEvidence(&next, header); refusal != nil {
+		return nil, refusal
 	}
 	if next.Source == "" || header.TakeOver {
 		next.SourceConfirmed = header.Origin != nil && !s.PushOnly

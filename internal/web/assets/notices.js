@@ -63,7 +63,7 @@ export function refusalNotice(error, { retry = retryView, title, serversHint } =
 
 // What these leave out is a click away.
 const pagingReasons = ["limit", "lines", "locations"];
-const wordedReasons = ["shards_missing", "budget", "oversized_files", "damaged", "access_lost", "history"];
+const wordedReasons = ["shards_missing", "budget", "oversized_files", "damaged", "access_lost", "history", "withheld"];
 
 /**
  * The reasons why matches may be missing for good. One that the page doesn't know is among them.
@@ -90,6 +90,8 @@ export function coverageNotices(answer, job, again) {
     gaps.includes("damaged") && damageNotice(answer.damaged ?? [], answer.damaged_repos),
     gaps.includes("history") && notice("warning", "Some histories are left out",
       `The history of ${someOf(withheld, withheld.length) || "some repositories"} is searched once it has been pushed. It is new, or its branch was rewritten. `, againButton()),
+    gaps.includes("withheld") && notice("warning", "Some code is withheld",
+      `Code of ${someOf(withheld, withheld.length) || "some repositories"} is searched once its source vouches for it. An admin can tell what it waits for. `, againButton()),
     noHistoryNotice(answer),
     gaps.includes("access_lost") && notice("warning", "A repository was left out", "It was deleted, or closed to you, while the results were read. ", againButton()),
     unknown.length > 0 && notice("warning", "Some matches may be missing", `The server gave this reason: ${unknown.join(", ")}. `, againButton()),

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
@@ -38,9 +40,12 @@ func (l legacy) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wi
 	if l.lacksSomeID() {
 		return fold.ErrNoIDs()
 	}
-	repo, err := l.txn.repoToSet(c, required)
-	if err != nil {
+	repo := l.txn.repos.Named(c.Name)
+	if err := cmp.Or(l.txn.checkSet(repo, c, required), l.txn.audiences.CheckIDs(repo, c)); err != nil {
 		return err
+	}
+	if repo == nil {
+		repo = l.txn.repos.Create(c.Name)
 	}
 	if l.since(2) {
 		var sameTeamsFrom uint64
@@ -91,7 +96,7 @@ func (l legacy) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	if l.lacksSomeID() {
 		return fold.ErrNoIDs()
 	}
-	row, err := l.txn.acknowledge(repo, c)
+	row, _, err := l.txn.acknowledge(nil, repo, c)
 	if err != nil {
 		return err
 	}

@@ -25,15 +25,17 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	if t.repos.ID(c.Name) != repo.GetId() {
 		return repos.ErrChangedMeanwhile(c.Name)
 	}
-	if _, ref := api.SplitLongName(c.Name); ref != "" {
-		if err := t.admitToRef(repo, c); err != nil {
+	var parent *wire.Repo
+	if name, ref := api.SplitLongName(c.Name); ref != "" {
+		parent = t.repos.Named(name)
+		if err := t.admitToRef(repo, parent, c); err != nil {
 			return err
 		}
 	}
 	last := repo.GetAcknowledged()
 	if c.Repeat || repo.GetId() != c.Repo || !repos.FollowsLast(c, last) {
 		if repos.IsAcknowledged(repo, c.Commit) {
-			return t.acceptRepeat(repo, c, askedAt, result) // Or a twin of this request got there first.
+			return t.acceptRepeat(parent, repo, c, askedAt, result) // Or a twin of this request got there first.
 		}
 		// A write of settings may have created the repository meanwhile. The push still applies if the repository is
 		// empty.
@@ -42,7 +44,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 		}
 	}
 	refsBefore := t.meta.Refs
-	row, err := t.acknowledge(repo, c)
+	row, readmits, err := t.acknowledge(parent, repo, c)
 	if err != nil {
 		return err
 	}
@@ -51,24 +53,29 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	}
 	t.damage.AcceptWhileDamaged(row.Push, c.Replaces)
 	t.queuePush(row, last, result)
+	if readmits {
+		t.readmit(c.Name, result)
+	}
 	return nil
 }
 
 // acknowledge makes a push the last commit of a repository, which it creates if that is nil. It returns the push's row, or why it is refused.
-func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.Error) {
+// parent and readmits are as for takeEvidence.
+func (t *txn) acknowledge(parent, repo *wire.Repo, c *wire.Accept) (_ *wire.PushRow, readmits bool, _ *api.Error) {
 	last := repo.GetAcknowledged()
-	if err := cmp.Or(CheckCreates(repo, c), origins.CheckSource(repo, c), t.checkDependencies(c, last)); err != nil {
-		return nil, err
+	if err := cmp.Or(CheckCreates(repo, c), origins.CheckSource(repo, c), t.checkEvidence(repo, c), t.checkDependencies(c, last)); err != nil {
+		return nil, false, err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
 	// A shard reads its own slice or an ancestor's. It would overlook a slice that was cut for its halves.
 	if err != nil || !t.meta.Cluster.Slicing().HasHadAll(touched) {
-		return nil, api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
+		return nil, false, api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
 	}
 	repo, refusal := t.makeRoom(repo, c)
 	if refusal != nil {
-		return nil, refusal
+		return nil, false, refusal
 	}
+	readmits = t.takeEvidence(parent, repo, c)
 	t.repos.NotePush(repo, t.meta.Epoch)
 	t.followPush(repo, c, origins.MovesSource(repo, c))
 	if !origins.MovesSource(repo, c) {
@@ -93,7 +100,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 	if t.meta.HasFormat(6) {
 		row.Growth = c.Growth
 	}
-	return row, nil
+	return row, readmits, nil
 }
 
 // makeRoom returns the repository or ref that a push is for, which it creates if that is nil, or the limit that refuses the push.
@@ -137,11 +144,12 @@ func (t *txn) queuePush(row *wire.PushRow, last *wire.Commit, result *wire.Resul
 	result.Repo, result.PushNumber = push.Repo, row.Commit.Number
 }
 
-// acceptRepeat takes a push of the last acknowledged commit. It may change the source, and nothing else that a caller sees.
-func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
-	if err := origins.CheckSource(repo, c); err != nil {
+// acceptRepeat takes a push of the last acknowledged commit. It may change the source and the evidence, and nothing else that a caller sees.
+func (t *txn) acceptRepeat(parent, repo *wire.Repo, c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
+	if err := cmp.Or(origins.CheckSource(repo, c), t.checkEvidence(repo, c)); err != nil {
 		return err
 	}
+	readmits := t.takeEvidence(parent, repo, c)
 	hadRefs := !origins.DropsRefsAgain(repo, c) && t.dropOldSource(repo, c)
 	t.noteDrop(repo, c)
 	if hadRefs {
@@ -161,6 +169,9 @@ func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, resu
 	t.repos.NotePush(repo, stamp)
 	t.repos.Put(repo)
 	result.Repo, result.PushNumber = repo.Id, repo.Acknowledged.Number
+	if readmits {
+		t.readmit(c.Name, result)
+	}
 	return nil
 }
 
@@ -196,9 +207,8 @@ func (t *txn) dropOldSource(repo *wire.Repo, c *wire.Accept) (hadRefs bool) {
 
 // admitToRef judges a push to a ref by its parent. ref is nil if the push is to create it.
 // It then takes out of the push what only the parent can have.
-func (t *txn) admitToRef(ref *wire.Repo, c *wire.Accept) *api.Error {
+func (t *txn) admitToRef(ref, parent *wire.Repo, c *wire.Accept) *api.Error {
 	parentName, name := api.SplitLongName(c.Name)
-	parent := t.repos.Named(parentName)
 	if parent == nil {
 		return repos.ErrNoParent(parentName)
 	}
@@ -213,6 +223,14 @@ func (t *txn) admitToRef(ref *wire.Repo, c *wire.Accept) *api.Error {
 	}
 	if err := origins.CheckRefSource(ref, parent, c); err != nil {
 		return err
+	}
+	if t.hasEvidence() {
+		if err := origins.CheckEvidence(parent, ref, c); err != nil {
+			return err
+		}
+		if c.Source != "" {
+			c.Evidence = cmp.Or(origins.EvidenceOfPush(parent, c), wire.Evidence_EVIDENCE_NONE)
+		}
 	}
 	c.Source, c.Origin = "", nil
 	return nil
@@ -261,7 +279,7 @@ func (t *txn) acceptAndConfirm(cmd *wire.Command, result *wire.Result) *api.Erro
 	if push.Parent == 0 {
 		t.syncs.EndWait(push.Name)
 	}
-	if push.Unconfirmed {
+	if push.Unconfirmed && !t.hasEvidence() {
 		name, _ := api.SplitLongName(push.Name)
 		if repo := t.repos.Named(name); t.repos.MarkUnconfirmed(repo) {
 			t.repos.Put(repo)

@@ -214,6 +214,7 @@ func TestAPushToARefIsJudgedByItsRepository(t *testing.T) {
 	for _, name := range []string{dev, "o/r:refs/heads/new"} {
 		guess, stranger, own := h.prepare(name, &wire.Commit{Id: "c2"}), h.prepare(name, &wire.Commit{Id: "c2"}), h.prepare(name, &wire.Commit{Id: "c2"})
 		guess.GetAccept().Guess, stranger.GetAccept().Source, own.GetAccept().Source = true, "there", "here"
+		own.GetAccept().Evidence = wire.Evidence_EVIDENCE_OWN
 		require.Equal(t, []string{api.CodeHasReaders, api.CodeOtherSource, ""}, []string{h.refusal(guess), h.refusal(stranger), h.refusal(own)})
 		require.Empty(t, h.repo(name).Source)
 	}

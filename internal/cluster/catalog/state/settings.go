@@ -32,7 +32,7 @@ func (t *txn) finishOpening(repo *wire.Repo) {
 // createRef makes an empty ref with its parent's readers. The caller saves it.
 func (t *txn) createRef(parent *wire.Repo, name string) *wire.Repo {
 	ref := t.repos.AddRef(parent, name)
-	t.audiences.SetWord(ref, t.audiences.WordOfRef(parent, ref.Id))
+	t.audiences.SetWord(ref, t.audiences.WordOfRef(parent, ref))
 	if t.repos.RefTotals(parent.Id).Refs == 1 {
 		t.audiences.ListBranch(parent, audiences.AnyRef, true)
 	}
@@ -68,21 +68,40 @@ func (t *txn) freeRef(id uint32) {
 
 func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire.Result) *api.Error {
 	t.dropEarlyHistory(c)
-	repo, err := t.repoToSet(c, required)
-	if err != nil {
+	repo := t.repos.Named(c.Name)
+	if err := t.checkSet(repo, c, required); err != nil {
 		return err
 	}
+	var refs, reweighed []*wire.Repo
+	if repo != nil {
+		refs = t.repos.RefsOf(repo.Id)
+		var err *api.Error
+		if reweighed, err = t.weigh(repo, refs, c); err != nil {
+			return err
+		}
+	}
+	if err := t.audiences.CheckIDs(repo, c); err != nil {
+		return err
+	}
+	if repo == nil {
+		repo = t.repos.Create(c.Name)
+		if t.hasEvidence() {
+			origins.Weigh(repo, nil, c)
+		}
+	}
 	if c.DropRefs && t.meta.HasFormat(origins.RefFateFormat) {
-		t.deleteRefs(repo, t.repos.RefsOf(repo.Id)...)
+		t.deleteRefs(repo, refs...)
+		refs, reweighed = nil, nil
 	}
-	refs := t.repos.RefsOf(repo.Id)
+	opened := readmitted(repo, refs)
 	if repos.AddsReaders(repo, c) {
-		t.embargoes.Begin(append(refs, repo), t.meta.Epoch) // At another epoch the same list may have stood for other people.
+		opened = append(refs, repo)
 	}
+	t.embargoes.Begin(opened, t.meta.Epoch) // At another epoch the same list may have stood for other people.
 	history, awaitsHistory := t.prepareHistory(repo, c)
 	repo.Version = t.entry.Version()
 	result.Version, result.Repo = repo.Version, repo.Id
-	isGrant, isRemoval := repos.IsGrant(repo, c), repos.RemovesReaders(repo, c)
+	isGrant, isRemoval := repos.IsGrant(repo, c) || len(opened) > 0, repos.RemovesReaders(repo, c)
 	if isGrant {
 		result.PushNumber, result.Awaited = t.embargoes.AwaitedPush(repo.Id), t.embargoes.AwaitedAmong(refs)
 	}
@@ -91,8 +110,14 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		repo.WebUrl = ""
 	}
 	t.changeSettings(repo, c)
-	if c.Unconfirmed {
+	switch {
+	case t.hasEvidence():
+		repo.Unconfirmed = c.Unconfirmed
+	case c.Unconfirmed:
 		t.repos.MarkUnconfirmed(repo)
+	}
+	for _, ref := range reweighed {
+		t.repos.Put(ref)
 	}
 	result.ReadersWait = isGrant && repos.ReadersWait(repo)
 	t.refilings.ChangeWordsPostponing(c.PostponeRefilingUs, slices.Concat(refs, history, []*wire.Repo{repo}), func() {
@@ -117,33 +142,27 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	return nil
 }
 
-// repoToSet returns the repository that a change is for, which it creates if need be, or why the change is refused.
-func (t *txn) repoToSet(c *wire.SetRepo, required *wire.Precondition) (*wire.Repo, *api.Error) {
-	repo := t.repos.Named(c.Name)
+// checkSet returns why a change of a repository, which may be nil, is refused.
+func (t *txn) checkSet(repo *wire.Repo, c *wire.SetRepo, required *wire.Precondition) *api.Error {
 	if repo == nil && !c.Create {
-		return nil, t.repos.RefuseAbsent(c.Name)
+		return t.repos.RefuseAbsent(c.Name)
 	}
 	if err := fold.CheckPrecondition(required, c.Name, repo != nil, repo.GetVersion()); err != nil {
-		return nil, err
+		return err
 	}
-	if repo.GetUnconfirmed() && c.Confirm != "" && c.Confirm != repo.Acknowledged.GetId() {
-		return nil, api.Errorf(api.CodeChanged, "Push again, and confirm that commit.", "%s is no longer at the commit that was to be confirmed", c.Name)
+	isConfirmed := repo == nil || !repo.Unconfirmed && (!t.hasEvidence() || repos.Admits(repo, repo))
+	if !isConfirmed && c.Confirm != "" && c.Confirm != repo.Acknowledged.GetId() {
+		return api.Errorf(api.CodeChanged, "Push again, and confirm that commit.", "%s is no longer at the commit that was to be confirmed", c.Name)
 	}
 	if err := t.origins.CheckSaysFate(repo, c); err != nil && t.meta.HasFormat(origins.RefFateFormat) {
-		return nil, err
+		return err
 	}
 	if c.NewName != nil {
 		if holder := t.repos.ID(*c.NewName); holder != 0 && holder != repo.GetId() {
-			return nil, api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
+			return api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
 		}
 	}
-	if err := t.audiences.CheckIDs(repo, c); err != nil {
-		return nil, err
-	}
-	if repo == nil {
-		repo = t.repos.Create(c.Name)
-	}
-	return repo, nil
+	return nil
 }
 
 // changeSettings gives a repository the name, source and settings that a command has. The caller saves the repository.

@@ -176,6 +176,7 @@ func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
 	if result.Overtaken {
 		return nil
 	}
+	t.keepTrust(cmd)
 	if err := cmp.Or(t.lineage.Check(cmd), t.checkToken(cmd), t.origins.CheckOrigin(cmd), t.identity.CheckPass(cmd)); err != nil {
 		return err
 	}

@@ -17,6 +17,30 @@ import (
 // openingReaders is the list of an opening repository. No caller has its principal.
 func openingReaders(repo uint32) []string { return []string{fmt.Sprint("opening:", repo)} }
 
+// A withheld repository's list has its readers under other names, which no caller has. So the lists tell each search
+// what is withheld from its caller, with no table of their own.
+const (
+	// Waiting is in every such list, and begins each of its other principals.
+	Waiting = "waiting:"
+	// WaitingPublic stands for everyone.
+	WaitingPublic = Waiting + "public"
+)
+
+// waitingReaders is sorted, as a repository's readers are.
+func waitingReaders(repo *wire.Repo) []string {
+	switch {
+	case repo.Public:
+		return []string{Waiting, WaitingPublic}
+	case len(repo.Readers) == 0:
+		return nil
+	}
+	principals := []string{Waiting}
+	for _, reader := range repo.Readers {
+		principals = append(principals, Waiting+reader)
+	}
+	return principals
+}
+
 // CheckIDs refuses a change that needs an id when there is none left. repo is nil if the change creates it.
 // A push counts as a change that sets nothing.
 func (t *Txn) CheckIDs(repo *wire.Repo, c *wire.SetRepo) *api.Error {
@@ -64,27 +88,35 @@ func (t *Txn) needsIDs(repo *wire.Repo, c *wire.SetRepo) (newOwner, newList bool
 
 // WordOfRef is the parent's Word, but that each of the two is opening only for its own embargoes.
 // A private ref takes no use of its reader list, since its parent has that list at the same epochs.
-// A history does, since it may be private while its parent is public.
-func (t *Txn) WordOfRef(parent *wire.Repo, ref uint32) access.Word {
-	if wire.IsHistory(ref) {
+// A history does, since it may be private while its parent is public. So does a ref that is withheld by itself.
+func (t *Txn) WordOfRef(parent, ref *wire.Repo) access.Word {
+	switch {
+	case wire.IsHistory(ref.Id):
 		settings := repos.SettingsOfHistory(parent)
-		settings.Id = ref
+		settings.Id = ref.Id
 		return t.WordOf(settings)
-	}
-	if !parent.Public || parent.Unconfirmed {
+	case t.withholds(parent, ref) && ref.Withdrawn:
+		return t.privateWord(parent, waitingReaders(parent))
+	case t.withholds(parent, ref):
+		return t.privateWord(parent, nil) // No reader may learn its name.
+	case !parent.Public || parent.Unconfirmed:
 		return access.Word(parent.Word)
 	}
-	return t.PublicWord(parent, ref)
+	return t.PublicWord(parent, ref.Id)
+}
+
+func (t *Txn) withholds(parent, ref *wire.Repo) bool {
+	return t.meta.HasFormat(repos.EvidenceFormat) && !wire.IsHistory(ref.Id) && repos.WithholdsRef(parent, ref)
 }
 
 // PassOn gives a repository's refs what follows from its new settings.
 func (t *Txn) PassOn(parent *wire.Repo, refs []*wire.Repo) {
 	for _, ref := range refs {
 		_, name := api.SplitLongName(ref.Name)
-		longName, oldWord := api.LongName(parent.Name, name), ref.Word
-		t.SetWord(ref, t.WordOfRef(parent, ref.Id))
-		if ref.Name != longName || ref.WebUrl != parent.WebUrl || ref.Word != oldWord {
-			ref.Name, ref.WebUrl = longName, parent.WebUrl
+		longName, oldWord, isWithheld := api.LongName(parent.Name, name), ref.Word, t.withholds(parent, ref)
+		t.SetWord(ref, t.WordOfRef(parent, ref))
+		if ref.Name != longName || ref.WebUrl != parent.WebUrl || ref.Word != oldWord || ref.Unconfirmed != isWithheld {
+			ref.Name, ref.WebUrl, ref.Unconfirmed = longName, parent.WebUrl, isWithheld
 			t.repos.Put(ref)
 		}
 	}
@@ -92,13 +124,18 @@ func (t *Txn) PassOn(parent *wire.Repo, refs []*wire.Repo) {
 
 // WordOf works out a repository's Word, taking a use of its reader list.
 func (t *Txn) WordOf(repo *wire.Repo) access.Word {
-	readers := repo.Readers
 	switch {
+	case repo.Unconfirmed && t.meta.HasFormat(repos.EvidenceFormat):
+		return t.privateWord(repo, waitingReaders(repo))
 	case repo.Unconfirmed:
-		readers = nil
+		return t.privateWord(repo, nil)
 	case repo.Public:
 		return t.PublicWord(repo, repo.Id)
 	}
+	return t.privateWord(repo, repo.Readers)
+}
+
+func (t *Txn) privateWord(repo *wire.Repo, readers []string) access.Word {
 	return access.Private(t.lists.Use(t.repos.UseOwner(repo), readers)).With(repo.Fork, repo.Archived)
 }
 
@@ -122,7 +159,7 @@ func (t *Txn) letGoOfList(word access.Word) {
 // SetWord gives a repository a Word, and lets go of its old one's reader list.
 func (t *Txn) SetWord(repo *wire.Repo, word access.Word) {
 	old := access.Word(repo.Word)
-	if repo.Parent == 0 || wire.IsHistory(repo.Id) || old.IsOpening() { // See WordOfRef.
+	if repo.Parent == 0 || wire.IsHistory(repo.Id) || old.IsOpening() || repo.Unconfirmed { // See WordOfRef.
 		t.letGoOfList(old)
 	}
 	if word == old {

@@ -46,9 +46,8 @@ func CheckSource(repo *wire.Repo, c *wire.Accept) *api.Error {
 		return api.Errorf(api.CodeOtherSource, "Push to another name, or set take_over to replace that repository and give this one its readers.",
 			"%s comes from %q, not from %q", repo.Name, repo.Source, c.Source)
 	}
-	isShared := repos.IsShared(repo) || c.Settings.GetPublic() || len(c.Settings.GetReaders().GetPrincipals()) > 0
 	isRepeat := c.Commit.GetId() == repo.GetAcknowledged().GetId()
-	if c.Guess && isShared && (!isRepeat || ChangesSource(repo, c)) {
+	if c.Guess && isSharedAfter(repo, c) && (!isRepeat || ChangesSource(repo, c)) {
 		return api.Errorf(api.CodeHasReaders, "If its readers should see these files, push them without guess.",
 			"others can read %s, so it takes no push that is a guess", cmp.Or(repo.GetName(), c.Name))
 	}

@@ -70,7 +70,7 @@ func ChangeToHistory(parent *wire.Repo, c *wire.SetRepo) *wire.SetRepo {
 	after := &wire.Repo{Public: parent.GetPublic(), History: parent.GetHistory()}
 	Assign(&after.Public, c.Public)
 	Assign(&after.History, c.History)
-	return &wire.SetRepo{Name: c.Name, NewName: c.NewName, Readers: c.Readers, Public: &SettingsOfHistory(after).Public, Confirm: c.Confirm, Origin: c.Origin}
+	return &wire.SetRepo{Name: c.Name, NewName: c.NewName, Readers: c.Readers, Public: &SettingsOfHistory(after).Public, Confirm: c.Confirm}
 }
 
 // KeepsHistory reports whether a repository, which may be nil, has a history after a change.

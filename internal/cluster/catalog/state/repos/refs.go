@@ -1,6 +1,8 @@
 package repos
 
 import (
+	"cmp"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
@@ -58,6 +60,7 @@ func WithSettings(ref, parent *wire.Repo) *wire.Repo {
 		Acknowledged: ref.GetAcknowledged(), Indexed: ref.GetIndexed(), Shards: ref.GetShards(), Rewrites: ref.GetRewrites(),
 		Public: parent.Public, Readers: parent.Readers, Stars: parent.Stars, Fork: parent.Fork, Archived: parent.Archived,
 		Source: parent.Source, Origin: parent.Origin, WebUrl: parent.WebUrl,
+		Unconfirmed: parent.Unconfirmed || ref.GetUnconfirmed(), Withdrawn: ref.GetWithdrawn(), Evidence: EvidenceOf(parent, cmp.Or(ref, parent)),
 	}
 }
 
@@ -87,7 +90,7 @@ func (v *View) StarsOf(id uint32, epoch uint64) uint32 {
 func (t *Txn) AddRef(parent *wire.Repo, name string) *wire.Repo {
 	id := t.entry.NewID(rows.TableFreeRef, &t.meta.LastRef) | wire.RefBit
 	t.rows.SetVersion(refKey(parent.Id, name), rows.IDBytes(id))
-	t.listRef(parent.Id, listedRef{name, id})
+	t.listRef(parent.Id, ListedRef{name, id})
 	totals := t.RefTotals(parent.Id)
 	totals.Refs++
 	t.meta.Refs++

@@ -76,6 +76,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if err := s.resolve(q, req.Effort); err != nil {
 		return nil, err
 	}
+	s.waiting = s.newWaitingFor(who)
 	ofRepos := s
 	if s, err = s.ofHistories(); err != nil {
 		return nil, err
@@ -121,6 +122,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 			return nil, err
 		}
 	}
+	s.waiting.report(resp)
 	return resp, nil
 }
 

@@ -150,9 +150,16 @@ func (c *refChoice) considerRefs(parent, owner uint32) repos.RefList {
 	stamped, _ := c.catalog.Rows.Bytes(k)
 	then := repos.DecodeRefList(c.catalog.Rows.Version(k, stamped, c.scope.content))
 	for _, ref := range then {
-		c.work += cost.CatalogStep
-		c.consider(candidate{id: ref.ID, parent: parent, owner: owner, ref: ref.Name})
+		one := candidate{id: ref.ID, parent: parent, owner: owner, ref: ref.Name}
+		if c.scope.waiting.has(ref.ID) {
+			c.considerWithheld(one)
+		}
+		if c.scope.couldRead(ref.ID) {
+			c.work += cost.CatalogStep
+			c.consider(one)
+		}
 	}
+	then = slices.DeleteFunc(then, func(ref repos.ListedRef) bool { return !c.scope.couldRead(ref.ID) })
 	if rows.WrittenAt(stamped) <= c.scope.content || !c.scope.mayKnow(parent) {
 		return then
 	}
@@ -162,6 +169,19 @@ func (c *refChoice) considerRefs(parent, owner uint32) repos.RefList {
 		}
 	}
 	return then
+}
+
+// considerWithheld has the answer say that it leaves out a ref which the query selects.
+func (c *refChoice) considerWithheld(one candidate) {
+	c.chargeTerms(one.ref)
+	if !c.allows(one) {
+		return
+	}
+	c.work += cost.CatalogRow
+	c.scope.waiting.note(c.catalog.Repos.Brief(one.parent, c.scope.access))
+	for i := range c.found {
+		c.found[i] = c.found[i] || c.holdsFor(one, i) == query.Yes
+	}
 }
 
 // chargeTerms counts trying each of the query's terms on a repository, and on the name of a ref unless that is empty.

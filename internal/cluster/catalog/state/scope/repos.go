@@ -3,6 +3,7 @@ package scope
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -179,6 +180,6 @@ func (s *scope) addParent(name string, resp *wire.GetRepoResponse) {
 
 // listRefs returns the current rows of a repository's refs, with their watermarks at the snapshot.
 func (s *scope) listRefs(parent uint32, at time.Time) *wire.ListReposResponse {
-	refs := s.catalog.Repos.RefsOf(parent)
+	refs := slices.DeleteFunc(s.catalog.Repos.RefsOf(parent), func(ref *wire.Repo) bool { return ref.Unconfirmed && !s.reader.Admin })
 	return &wire.ListReposResponse{Repos: refs, Epoch: s.content, LagSeconds: s.setWatermarks(refs, at), Damaged: s.catalog.Damage.Among(refs, s.content)}
 }

@@ -45,6 +45,8 @@ type scope struct {
 	groupsWork time.Duration
 	// choice is nil unless it has a ref: term.
 	choice *refChoice
+	// waiting is nil unless something lacks the evidence for the caller to get it.
+	waiting *waitingFor
 	// histories is nil unless the scope came from ofHistories.
 	histories *histories
 }

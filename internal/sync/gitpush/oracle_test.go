@@ -1,0 +1,81 @@
+package gitpush_test
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+// oracle knows, from git alone, what readers may see: no commit that wasn't both checked out and on the origin's
+// recorded branch, or else vouched for by a name, a hook, or a repository that has no remote. A ref goes by its own name.
+type oracle struct {
+	// had has the commits that the workspace had at some push, by ref. HEAD's have no name.
+	had map[git.Ref]bool
+	// vouched has the commits that needed no origin, and byOrigin those that readers have been seen to get by one.
+	vouched  map[string]bool
+	byOrigin map[git.Ref]bool
+}
+
+func newOracle() oracle {
+	return oracle{had: map[git.Ref]bool{}, vouched: map[string]bool{}, byOrigin: map[git.Ref]bool{}}
+}
+
+func (h *history) head() string {
+	return h.Git("rev-list", "--max-count=1", "--ignore-missing", "HEAD", "--")
+}
+
+// noteClone comes before each push. vouches says that the push needs no origin.
+func (h *history) noteClone(vouches bool) {
+	// To lose its remote makes a repository its own origin only while it is private.
+	vouches = vouches || h.Git("remote") == "" && !h.isGuarded()
+	refs := h.refs()
+	refs[""] = h.head()
+	for name, commit := range refs {
+		h.oracle.had[git.Ref{Name: name, Commit: commit}] = true
+		h.oracle.vouched[commit] = h.oracle.vouched[commit] || vouches && (name == "" || h.options.Refs.Has(name) || h.Git("remote") == "")
+	}
+}
+
+// checkReadable follows each push, however it ends, and each grant.
+func (h *history) checkReadable() {
+	for name, commit := range h.server.readable() {
+		ref := git.Ref{Name: name, Commit: commit}
+		if h.oracle.vouched[commit] || h.oracle.byOrigin[ref] {
+			continue
+		}
+		require.True(h.t, h.oracle.had[ref], "readers have %v, which the clone never had", ref)
+		origin := h.recordedOrigin()
+		if name == "" {
+			name = api.BranchPrefix + h.repo().Branch
+			if refsOf(origin)[name] == "" {
+				name = origin.Git("symbolic-ref", "HEAD")
+			}
+		}
+		require.True(h.t, hasOnRef(origin, name, commit), "readers have %v, which its origin lacks", ref)
+		h.oracle.byOrigin[ref] = true
+	}
+}
+
+// recordedOrigin is the project, unless the repository was shared as another's.
+func (h *history) recordedOrigin() pushtest.Dir {
+	if h.isGuarded() {
+		return h.upstream
+	}
+	remotes := strings.Fields(h.Git("remote"))
+	require.NotEmpty(h.t, remotes)
+	name := remotes[0]
+	if slices.Contains(remotes, "origin") {
+		name = "origin"
+	}
+	return pushtest.Folder(h.t, strings.TrimPrefix(h.Git("remote", "get-url", name), "file://"), nil)
+}
+
+func hasOnRef(repo pushtest.Dir, name, commit string) bool {
+	tip := refsOf(repo)[name]
+	return tip == commit || tip != "" && strings.HasPrefix(name, api.BranchPrefix) && strings.Contains(repo.Git("rev-list", tip), commit)
+}

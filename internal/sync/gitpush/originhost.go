@@ -1,0 +1,163 @@
+package gitpush
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
+)
+
+// ErrTurnedPrivate says that a repository has just been made private, so that its push must begin again.
+var ErrTurnedPrivate = errors.New("its origin now refuses strangers")
+
+// shortSSH is git's short form for ssh.
+var shortSSH = regexp.MustCompile(`^([\w.@-]+):/?([^/].*)$`)
+
+// identifier is shared, so that a host which has no ids to give is seldom asked.
+var identifier forge.Identifier
+
+// originHost is what an inquiry learns from the host of a clone's origin, beyond git: whether strangers can fetch the origin, and its id.
+type originHost struct {
+	inquiry *Inquiry
+	// stored is the server's, or what that will be once the repository is published. now has what has been learnt since.
+	stored, now api.CloneOrigin
+	isPublic    bool
+	// isOpen says that a stranger has been shown the listing.
+	isOpen bool
+	// idErr is the answer of checkID, once hasCheckedID is set.
+	hasCheckedID bool
+	idErr        error
+}
+
+func newOriginHost(q *Inquiry, publishes bool) originHost {
+	stored := q.repo.CloneOrigin
+	if publishes {
+		stored = api.CloneOrigin{ID: stored.ID, Unasked: true}
+	}
+	return originHost{inquiry: q, stored: stored, now: stored, isPublic: publishes || q.repo.Public}
+}
+
+// news returns what the server has yet to record, or nil.
+func (h *originHost) news() *api.CloneOrigin {
+	if h.now == h.stored {
+		return nil
+	}
+	return &h.now
+}
+
+// webURL returns the origin's URL without a login, by https for ssh. It is nil for a folder.
+func (h *originHost) webURL() (_ *url.URL, isSSH bool) {
+	u, err := url.Parse(shortSSH.ReplaceAllString(h.inquiry.origin.URL, "ssh://$1/$2"))
+	if err != nil || u.Host == "" || u.Scheme == "file" {
+		return nil, false
+	}
+	if strings.Contains(u.Scheme, "ssh") {
+		return &url.URL{Scheme: "https", Host: strings.TrimSuffix(u.Host, ":"+u.Port()), Path: u.Path}, true
+	}
+	u.User = nil
+	return u, false
+}
+
+// askAsStranger follows a listing, whose failure it is given. For a public repository it leaves in the listing only what anyone
+// can fetch, unless the origin was closed already when that was published. If the origin has closed since, the repository turns private.
+func (h *originHost) askAsStranger(ctx context.Context, listErr error) error {
+	if !h.isPublic || h.now.Closed {
+		return listErr
+	}
+	q := h.inquiry
+	address, isSSH := h.webURL()
+	if listErr != nil && (address == nil || isSSH) {
+		return listErr
+	}
+	access := forge.Anyone
+	if address != nil {
+		err := q.origin.call(ctx, listWithin, func(ctx context.Context) (err error) {
+			access, err = h.tryAccess(ctx, address.String(), listErr == nil)
+			if _, hasAnswered := errors.AsType[*forge.Refusal](err); err != nil && isSSH && !hasAnswered {
+				access, err = forge.Absent, nil // Many ssh hosts have no web server.
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if listErr != nil && access != forge.Login {
+		return listErr // A proxy may answer for a host that is down.
+	}
+	wasOpen := !h.now.Unasked
+	h.now.Closed, h.now.Unasked, h.isOpen = access != forge.Anyone, false, address != nil && access == forge.Anyone
+	if !wasOpen || !h.now.Closed {
+		return listErr
+	}
+	if !q.repo.Public {
+		return errOriginAway // It has closed while it was being published.
+	}
+	if _, err := sendCheck(ctx, q.client, q.repo.Name, api.SourceCheck{CloneOrigin: &h.now}); err != nil {
+		return err
+	}
+	return ErrTurnedPrivate
+}
+
+// tryAccess counts an origin as closed if it hides the followed branch from strangers. Any other ref that it hides leaves the listing.
+func (h *originHost) tryAccess(ctx context.Context, address string, isListed bool) (forge.Access, error) {
+	q := h.inquiry
+	access, err := forge.TryAccess(ctx, address)
+	if access != forge.Anyone || !isListed || q.followed == "" {
+		return access, err
+	}
+	shown, access, err := forge.OpenRefs(ctx, address, q.followed, []string{api.BranchPrefix, api.TagPrefix})
+	if access != forge.Anyone || shown[q.followed] == "" {
+		return forge.Login, err
+	}
+	maps.DeleteFunc(shown, func(name, _ string) bool { return q.origin.listing.Commits[name] == "" })
+	q.origin.listing.Commits = shown
+	return forge.Anyone, nil
+}
+
+// checkID comes before the origin vouches for a commit. It fails unless the host gives the id that is stored, if one is.
+// What anyone can fetch needs none, since it is no one's secret.
+func (h *originHost) checkID(ctx context.Context) error {
+	if !h.hasCheckedID {
+		h.hasCheckedID, h.idErr = true, h.askID(ctx)
+	}
+	return h.idErr
+}
+
+func (h *originHost) askID(ctx context.Context) error {
+	q := h.inquiry
+	address, isSSH := h.webURL()
+	// The note ties an id to the URL for which it was stored.
+	hasStored := strings.HasPrefix(h.stored.ID, q.note)
+	if address == nil || isSSH || forge.SiteOf(address.String()) == "" || h.isOpen && hasStored {
+		return nil // Only http and https have an id to give.
+	}
+	var found forge.Repo
+	failure := q.origin.call(ctx, fetchWithin, func(ctx context.Context) (err error) {
+		found, err = identifier.Identify(ctx, forge.Question{
+			URL: address.String(), IsAwaited: hasStored, IsDirect: func() bool { return true },
+			Transport: q.origin.TransportFor,
+			Logins:    []func(context.Context, string) string{func(ctx context.Context, _ string) string { return q.origin.Login(ctx) }},
+		})
+		return err
+	})
+	id := q.note + hashOf(fmt.Sprint(found.ID, found.Created))
+	switch {
+	case failure == nil && !hasStored:
+		h.now.ID = id
+		return nil
+	case !hasStored, failure == nil && id == h.stored.ID:
+		return ctx.Err()
+	}
+	if access, _ := forge.TryAccess(ctx, address.String()); access == forge.Anyone {
+		return nil
+	}
+	return cmp.Or(failure, errOtherOrigin)
+}
