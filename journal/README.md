@@ -199,7 +199,8 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository. **Partly superseded by [mirroring-as-a-function](mirroring-as-a-function.md)** |
 | [sources](sources.md) | How a repository stays with its source, its name and its readers. **Partly superseded by [guesses](guesses.md)** |
 | [guesses](guesses.md) | Why a push that only guesses at its repository never reaches readers, and folders need no memory |
-| [readers-get-what-origin-lists](readers-get-what-origin-lists.md) | Why a shared clone's readers get what its origin lists |
+| [evidence-for-readers](evidence-for-readers.md) | Why readers get only a checked-out commit that its origin has too, and why doubt withholds |
+| [readers-get-what-origin-lists](readers-get-what-origin-lists.md) | Why a shared clone's readers got what its origin listed. **Superseded by [evidence-for-readers](evidence-for-readers.md)** |
 | [mirror-identity](mirror-identity.md) | Which commits a mirror's readers get: on the host's id, or from a trusted source |
 | [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept. **Partly superseded by [mirroring-as-a-function](mirroring-as-a-function.md)** |
 | [mirroring-as-a-function](mirroring-as-a-function.md) | How `spur sync` decides without I/O, and what a model of it found |

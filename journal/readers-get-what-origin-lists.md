@@ -1,5 +1,7 @@
 # A clone's readers get what its origin lists
 
+[A later design](evidence-for-readers.md) has replaced its rule, which leaked. The sections on links and on background pushes still hold.
+
 **Problem.** A clone can hold a private fork's commits, and its repository's readers must not get those. [The last design](proving-a-commit.md) judged each commit by reflogs, `FETCH_HEAD` and the text that it added. At 5d20ddae:
 
 - Three everyday commands leaked: a bare clone's `git fetch FORK main:main`, a commit on a branch that was never pushed, and `git apply` of a fork's diff.

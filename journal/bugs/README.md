@@ -8,6 +8,25 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [An agent's token couldn't end itself](an-agents-token-could-not-end-itself.md)
 - [A suggestion broke a glob that had a space](a-suggestion-broke-a-glob.md)
 - [Editors opened the wrong line or column](editors-opened-the-wrong-place.md)
+- [`spur access explain` said that a waiting reader can read](explain-said-that-a-waiting-reader-reads.md)
+- [A treeless clone's push called its origin once for each commit](a-treeless-clone-fetched-each-tree.md)
+- [A clone that was behind its origin got no history and no dates](a-clone-behind-its-origin-got-no-history.md)
+- [A push deleted a ref that the origin only hid](a-hidden-ref-was-deleted.md)
+- [A push from a branch's checkout deleted that branch for good](a-checked-out-branch-dropped-out.md)
+- [An older `spur` dropped a source's trust, failed for good, or opened nothing](older-clients-dropped-trust-or-failed-silently.md)
+- [A mirror that waited kept what its host had purged](a-waiting-mirror-kept-a-purged-secret.md)
+- [After a shallow clone's push, a purged secret stayed readable](a-shallow-push-kept-a-purged-secret.md)
+- [After `git remote set-url`, a clone was called up to date](a-clone-with-another-origin-was-up-to-date.md)
+- [With a push token, a purged secret stayed readable](a-push-token-kept-a-purged-secret.md)
+- [Unpushed commits that an older release had indexed reached a later reader](an-older-releases-unpushed-commits-were-shared.md)
+- [A clone that a list named gave a later reader its unpushed commits](a-listed-clone-shared-unpushed-commits.md)
+- [A later reader got the fork that a private mirror had followed](a-later-reader-got-a-private-mirrors-fork.md)
+- [A fork took the URL of a clone's origin, and reached its readers](a-fork-took-a-clones-origin.md)
+- [With `GIT_CONFIG` exported, a push published another clone's code](git-config-led-a-push-to-another-origin.md)
+- [A sync undid a hook's push, and a purged secret came back](a-sync-undid-a-hooks-push.md)
+- [In a host's folder, a fork's readers got the parent's code](a-hosts-fork-got-its-parents-code.md)
+- [A public clone went on publishing an origin that had turned private](a-public-clone-published-a-closed-origin.md)
+- [A cleaned clone published the key that was cleaned out](a-cleaned-clone-published-its-origin.md)
 - [Changes of a large repository's readers filled the disks for good](changes-of-readers-filled-the-disks.md)
 - [On full disks, a deletion made a shard missing](a-deletion-on-full-disks-stopped-a-shard.md)
 - [No quota bound while a twin was down](no-quota-bound-while-a-twin-was-down.md)

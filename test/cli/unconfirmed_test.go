@@ -32,6 +32,7 @@ func TestAGrantSharesNoUnpushedCommit(t *testing.T) {
 				require.NotEmpty(t, s.must("search", query))
 			}
 			require.Contains(t, granted.Stderr, "Run 'spur push' there")
+			require.NotContains(t, s.run("access", "explain", "ann", "acme/api").Stdout, "ann can read")
 
 			require.Contains(t, s.run("push", "--wait", clone.Path).Stderr, "withheld")
 			s.finds(ann, "embargoed ref:*")

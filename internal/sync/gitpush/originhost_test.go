@@ -23,6 +23,8 @@ type hostedClone struct {
 	isClosed atomic.Bool
 	// id is what the host's API gives, or 0 while that is down.
 	id atomic.Int64
+	// calls counts the requests to the host.
+	calls atomic.Int64
 }
 
 func newHostedClone(t *testing.T) *hostedClone {
@@ -33,6 +35,7 @@ func newHostedClone(t *testing.T) *hostedClone {
 	h.id.Store(1)
 	backend := pushtest.Backend(t, root)
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h.calls.Add(1)
 		_, _, hasLogin := r.BasicAuth()
 		isAPI := strings.HasPrefix(r.URL.Path, "/api/")
 		switch {
@@ -110,4 +113,19 @@ func TestAForkAtAClonesOriginVouchesForNothingThoughItIsPulled(t *testing.T) {
 	push(t, h.server, "o/r", h.Path)
 	require.Empty(t, h.pull(files{"a": "3"}).Stale)
 	require.Equal(t, "3", h.server.Readable("o/r")["a"])
+}
+
+func TestATreelessCloneDoesNotCallItsOriginForEachCommit(t *testing.T) {
+	const commitCount = 30
+	h := newHostedClone(t)
+	h.upstream.Git("config", "uploadpack.allowFilter", "true")
+	runScript(h.upstream, fmt.Sprintf("for i in $(seq %d); do c f$i; done", commitCount))
+	address := h.Git("remote", "get-url", "origin")
+	h.Dir = pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil)
+	h.Git("clone", "--filter=tree:0", address, ".")
+	h.calls.Store(0)
+	h.options.Public = new(true)
+	h.pushes(commits{})
+	require.Len(t, h.server.Readable("o/r"), commitCount+1)
+	require.Less(t, h.calls.Load(), int64(commitCount))
 }
