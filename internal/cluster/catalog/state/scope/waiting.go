@@ -126,7 +126,6 @@ func (w *waitingFor) candidates() iter.Seq[uint32] {
 	}
 }
 
-
 func (w *waitingFor) isInScope(repo *wire.Repo) bool {
 	q := w.scope.query
 	return q.Eval(func(i int) query.Tri { return holdsFor(&q.Terms[i], repo) }) != query.No
