@@ -211,3 +211,15 @@ func TestRefsAreChosenInALargeGroupWithoutReadingEachMember(t *testing.T) {
 func addWatchOf(user string, id int) *wire.Command {
 	return &wire.Command{Kind: &wire.Command_AddWatch{AddWatch: &wire.Watch{Id: fmt.Sprint(id), User: user, Query: "x"}}}
 }
+
+func TestAPrincipalsListsAreKeptThoughAListWasMadeWhileTheyWereRead(t *testing.T) {
+	h := withManyLists(t, 100)
+	h.view(func(v *View) {
+		h.write(&wire.Batch{}, setReaders("o/later", identity.SignedIn))
+		v.lists.Naming(identity.SignedIn)
+	})
+	h.view(func(v *View) {
+		require.EqualValues(t, 101, v.lists.Naming(identity.SignedIn).GetCardinality())
+		require.Zero(t, v.rows.Reads())
+	})
+}
