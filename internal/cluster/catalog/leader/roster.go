@@ -351,9 +351,13 @@ func (l *Leader) AwaitsReports(now time.Time) bool {
 			continue
 		}
 		up++
-		if now.Sub(n.heard) >= quietAfter {
-			quiet++
+		if now.Sub(n.heard) < quietAfter {
+			continue
 		}
+		if n.heard.Before(l.listeningSince) && now.Sub(l.listeningSince) < quietAfter {
+			return true // Its gateway has yet to call since the stall.
+		}
+		quiet++
 	}
 	return 2*quiet > up
 }
