@@ -6899,7 +6899,9 @@ type Meta struct {
 	// As in the newest Generation.
 	GivenUp []string `protobuf:"bytes,872,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The first entry of format 8, in a cluster that began with an earlier one. No patch without a record had arrived later.
-	RecordsFrom   uint64 `protobuf:"varint,860,opt,name=records_from,json=recordsFrom,proto3" json:"records_from,omitempty"`
+	RecordsFrom uint64 `protobuf:"varint,860,opt,name=records_from,json=recordsFrom,proto3" json:"records_from,omitempty"`
+	// How often the waits have been retired, from format 8.
+	WaitsRetired  uint32 `protobuf:"varint,880,opt,name=waits_retired,json=waitsRetired,proto3" json:"waits_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7308,6 +7310,13 @@ func (x *Meta) GetGivenUp() []string {
 func (x *Meta) GetRecordsFrom() uint64 {
 	if x != nil {
 		return x.RecordsFrom
+	}
+	return 0
+}
+
+func (x *Meta) GetWaitsRetired() uint32 {
+	if x != nil {
+		return x.WaitsRetired
 	}
 	return 0
 }
@@ -8745,7 +8754,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xcf\x0e\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xf5\x0e\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -8810,7 +8819,8 @@ const file_log_proto_rawDesc = "" +
 	"restarting\x18\xe9\x06 \x03(\tR\n" +
 	"restarting\x12\x1a\n" +
 	"\bgiven_up\x18\xe8\x06 \x03(\tR\agivenUp\x12\"\n" +
-	"\frecords_from\x18\xdc\x06 \x01(\x04R\vrecordsFromJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
+	"\frecords_from\x18\xdc\x06 \x01(\x04R\vrecordsFrom\x12$\n" +
+	"\rwaits_retired\x18\xf0\x06 \x01(\rR\fwaitsRetiredJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +

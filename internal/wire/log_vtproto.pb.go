@@ -6328,6 +6328,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitsRetired != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitsRetired))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Restarting) > 0 {
 		for iNdEx := len(m.Restarting) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Restarting[iNdEx])
@@ -10293,6 +10300,9 @@ func (m *Meta) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WaitsRetired != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitsRetired))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -27192,6 +27202,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Restarting = append(m.Restarting, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsRetired", wireType)
+			}
+			m.WaitsRetired = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitsRetired |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since b65a846a
 
 - [An agent's token couldn't end itself](an-agents-token-could-not-end-itself.md)
+- [A principal's reader lists might never be kept](reader-lists-were-never-kept.md)
 - [A suggestion broke a glob that had a space](a-suggestion-broke-a-glob.md)
 - [Editors opened the wrong line or column](editors-opened-the-wrong-place.md)
 - [`spur access explain` said that a waiting reader can read](explain-said-that-a-waiting-reader-reads.md)
@@ -33,6 +34,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [One push of tiny files passed its quota](tiny-files-passed-a-quota.md)
 - [A replica without room never returned](a-replica-without-room-never-returned.md)
 - [A replica on a full disk took memory without bound](a-full-disk-took-memory-without-bound.md)
+- [Past 500 waits, a retirement was undone by the next wait](retired-waits-came-back.md)
 - [Refusals told a push token what was stored](refusals-told-a-push-token-what-was-stored.md)
 - [A machine without room was given replicas without end](a-machine-without-room-got-replicas.md)
 - [An upgrade stalled with the free space that it asked for](an-upgrade-stalled-for-room.md)

@@ -91,6 +91,31 @@ func TestMoreWaitsCountThanAReportLists(t *testing.T) {
 	require.EqualValues(t, 598, resp.Stale.Repos)
 }
 
+func TestARetirementEndsMoreWaitsThanAReportLists(t *testing.T) {
+	dir := t.TempDir()
+	h := openAt(t, dir)
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}})
+	h.writeEach(600, func(i int) []*wire.Command {
+		return []*wire.Command{setPublic(fmt.Sprint("o/r", i)), setWait(fmt.Sprint("o/r", i), "away")}
+	})
+	stale := func() uint32 {
+		resp, err := h.search(nil, "needle", dawn.Add(time.Minute))
+		require.NoError(t, err)
+		return resp.Stale.GetRepos()
+	}
+	for range 2 {
+		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_RetireSync{RetireSync: &wire.RetireSync{Name: "spur push"}}})
+		require.Zero(t, stale())
+		h.write(&wire.Batch{}, setWait("o/r1", "away"), setWait("o/r599", "away"))
+		require.EqualValues(t, 2, stale())
+	}
+	require.NoError(t, h.Close())
+	h = openAt(t, dir)
+	require.EqualValues(t, 2, stale(), "after a restart")
+	h.push("o/r599", "c1", 0)
+	require.EqualValues(t, 1, stale())
+}
+
 // deadSync has so many repositories in 100 owners. A third are private, each with a reader list of its own, and u reads 1,000 at most.
 func deadSync(t testing.TB, repos int) *history {
 	h := newHistory(t)

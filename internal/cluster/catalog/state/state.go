@@ -147,7 +147,7 @@ func (s *State) load() error {
 	s.teamCache = identity.NewTeamCache(meta.Epoch)
 	s.table = audiences.LoadTable(r, meta)
 	s.census = audiences.LoadCensus(r, s.table)
-	s.mirrors, s.floors, s.pushes = syncs.Load(r, s.table), checkpoints.LoadFloors(r), pushqueue.Load(r)
+	s.mirrors, s.floors, s.pushes = syncs.Load(r, meta, s.table), checkpoints.LoadFloors(r), pushqueue.Load(r)
 	m := moment{meta: meta, layout: placement.Load(r, meta), embargoes: embargo.Load(r), refilings: refiling.Load(r), damage: damage.Load(r), changes: repos.NewChangeLog(meta.Epoch)}
 	m.spread = loadSpread(r)
 	s.awaited = awaited.Load(r, new(repos.NewView(r, meta, m.changes)), meta, s.table)

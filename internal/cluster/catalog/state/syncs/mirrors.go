@@ -74,12 +74,12 @@ type mirrorEdit struct {
 }
 
 // Load builds the index from the stored rows. The access table must be loaded already.
-func Load(r *rows.Reader, table *access.Table) *Index {
+func Load(r *rows.Reader, meta *wire.Meta, table *access.Table) *Index {
 	all := &Index{table: table, byName: map[string]*mirror{}, members: map[uint32]member{}, changed: map[*mirror]bool{}}
 	for _, value := range r.Under(rows.In(rows.TableSync)) {
 		report := &wire.Sync{}
 		r.Decode(value, report)
-		all.setReport(report.Name, report)
+		all.setReport(nameInRows(report.Name, meta), report)
 	}
 	for k, sync := range r.Under(rows.In(rows.TableSyncOf)) {
 		all.assign(rows.ReadID(k), string(sync))
@@ -235,7 +235,7 @@ func (all *Index) Describe(repos []*wire.Repo, at time.Time) map[uint32]*wire.Mi
 		if m := all.members[repo.Id].of; m != nil && m.report != nil {
 			checked, failure := m.lastCheck(repo.Id)
 			found[repo.Id] = &wire.Mirrored{Sync: m.name, CheckedMs: checked, Stale: IsStale(m.report, checked, at), Error: failure}
-			if m.name == waitsName {
+			if m.report.Name == waitsName {
 				found[repo.Id].Sync = ""
 			}
 		}

@@ -81,7 +81,7 @@ func (all *Index) Statuses(scope Scope, at time.Time) (statuses []*wire.SyncStat
 	defer all.mu.RUnlock()
 	selection, exceptions := scope.Selection(), all.bySync(scope.Exceptions())
 	for _, m := range all.reporting {
-		if m.name == waitsName && m.all.Size == 0 {
+		if m.report.Name == waitsName && m.all.Size == 0 {
 			continue
 		}
 		count := staleCount{mirrors: all, scope: scope, selection: selection, at: at}

@@ -54,7 +54,7 @@ func (t *Txn) Report(c *wire.ReportSync) *api.Error {
 
 func (t *Txn) putReport(report *wire.Sync) {
 	t.rows.Put(syncKey(report.Name), report)
-	t.edits = append(t.edits, mirrorEdit{sync: report.Name, report: report})
+	t.edits = append(t.edits, mirrorEdit{sync: nameInRows(report.Name, t.meta), report: report})
 }
 
 // syncOf returns the name of a repository's sync, or "".
@@ -94,21 +94,21 @@ func (t *Txn) Retire(c *wire.RetireSync) *api.Error {
 	if _, exists := t.rows.Bytes(syncKey(c.Name)); !exists {
 		return api.Errorf(api.CodeNotFound, "'spur mirror list' has their names.", "there is no sync %s", c.Name)
 	}
+	retired := mirrorEdit{sync: nameInRows(c.Name, t.meta)}
 	if c.Name == waitsName && t.meta.HasFormat(7) {
-		t.endListedWaits()
+		t.endWaits()
 	}
 	t.rows.Delete(syncKey(c.Name))
-	t.edits = append(t.edits, mirrorEdit{sync: c.Name})
+	t.edits = append(t.edits, retired)
 	return nil
 }
 
 // Leave takes a repository from its sync, if it has one.
 func (t *Txn) Leave(repo uint32) {
-	sync := t.syncOf(repo)
-	if sync == waitsName && t.meta.HasFormat(7) {
+	if t.isWaiting(repo) {
 		t.forgetWait(repo)
 	}
-	if sync != "" {
+	if t.syncOf(repo) != "" {
 		t.unassign(repo)
 	}
 }

@@ -17,7 +17,7 @@ import (
 func TestARepositoryBecomesStaleWithNoFurtherReportAndARestartAgrees(t *testing.T) {
 	l, table := foldtest.New(t), access.NewTable()
 	table.Load(&wire.AccessPage{First: 1, Words: []uint32{uint32(access.Public(1, 0))}})
-	index := syncs.Load(l.Rows(), table)
+	index := syncs.Load(l.Rows(), &wire.Meta{}, table)
 	var repo *wire.Repo
 	var txn *syncs.Txn
 	l.Apply(func(e *fold.Entry) {
@@ -28,7 +28,7 @@ func TestARepositoryBecomesStaleWithNoFurtherReportAndARestartAgrees(t *testing.
 		require.Nil(t, txn.Report(&wire.ReportSync{Sync: report, Add: []string{repo.Name}}))
 	})
 	txn.Publish(index)
-	for _, index := range []*syncs.Index{index, syncs.Load(l.Rows(), table)} {
+	for _, index := range []*syncs.Index{index, syncs.Load(l.Rows(), &wire.Meta{}, table)} {
 		for silence, isStale := range map[time.Duration]bool{time.Minute: false, time.Minute + time.Second: true} {
 			mirrored := index.Describe([]*wire.Repo{repo}, foldtest.Now.Add(silence))[repo.Id]
 			require.Equal(t, "s", mirrored.GetSync())

@@ -2,6 +2,7 @@ package syncs
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/spur-search/spur/api"
@@ -12,6 +13,22 @@ import (
 // waitsName is the sync whose report the catalog writes itself. Its repositories are those whose last push had to wait, and
 // all are stale. A token that can only push may put one there, so it takes none from a real sync, and Describe doesn't name it.
 const waitsName = "spur push"
+
+// retiringFormat is the first in which a retirement ends all waits, and not only those that the report lists.
+const retiringFormat = 8
+
+// nameInRows returns the name under which a sync's repositories are stored. That of the waits changes with each retirement, which so
+// ends them all without touching their rows. No sync's own name has a control character.
+func nameInRows(sync string, meta *wire.Meta) string {
+	if sync != waitsName || meta.WaitsRetired == 0 {
+		return sync
+	}
+	return fmt.Sprint(waitsName, "\n", meta.WaitsRetired)
+}
+
+func (t *Txn) isWaiting(repo uint32) bool {
+	return t.meta.HasFormat(7) && t.syncOf(repo) == nameInRows(waitsName, t.meta)
+}
 
 // SetWait begins or ends a repository's wait. The first api.MaxSyncList keep their reasons and times.
 func (t *Txn) SetWait(c *wire.SetWait) *api.Error {
@@ -44,13 +61,13 @@ func (t *Txn) SetWait(c *wire.SetWait) *api.Error {
 	}
 	report.CheckedMs = report.Failing[0].CheckedMs
 	t.putReport(report)
-	t.join(repo, waitsName)
+	t.join(repo, nameInRows(waitsName, t.meta))
 	return nil
 }
 
 // EndWait ends a repository's wait, if it has one.
 func (t *Txn) EndWait(name string) {
-	if repo := t.repos.ID(name); t.meta.HasFormat(7) && t.syncOf(repo) == waitsName {
+	if repo := t.repos.ID(name); t.isWaiting(repo) {
 		t.Leave(repo)
 	}
 }
@@ -64,8 +81,12 @@ func (t *Txn) forgetWait(repo uint32) {
 	}
 }
 
-// endListedWaits comes before the report is retired, or the next one would make its repositories stale again.
-func (t *Txn) endListedWaits() {
+// endWaits comes as the report is retired, or the next one would make its repositories stale again.
+func (t *Txn) endWaits() {
+	if t.meta.HasFormat(retiringFormat) {
+		t.meta.WaitsRetired++
+		return
+	}
 	report := &wire.Sync{}
 	t.rows.Get(syncKey(waitsName), report)
 	for _, wait := range report.Failing {
