@@ -61,7 +61,7 @@ func (p *WatchPlace) Past(at *Arrival) *WatchPlace {
 // ArrivalOf returns the place of a patch whose location was published at an epoch. A patch that has been handed on keeps its first.
 func ArrivalOf(published uint64, history uint32, key []byte) *Arrival {
 	record := patch.RecordOf(key)
-	return &Arrival{Epoch: record.Arrival(published), Repo: history, Key: record.First.Key(patch.Path(key))}
+	return &Arrival{Epoch: record.Arrival(published), Repo: history, Key: record.Origin().Key(patch.Path(key))}
 }
 
 // Has reports whether a patch is in the range. It doesn't ask for the key of one whose location was published before the range.

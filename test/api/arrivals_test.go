@@ -3,9 +3,12 @@
 package api_test
 
 import (
+	"encoding/base64"
 	"encoding/xml"
 	"fmt"
+	"hash/crc32"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -13,6 +16,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // sibling returns another repository of the same owner.
@@ -59,8 +64,54 @@ func patchArrivesOnce(w *patchWorld) {
 	require.ElementsMatch(w, []string{"d1 a +5", "d2 a +1", "d3 a +1"}, showEvents(late.all()))
 	require.Subset(w, idsOf(late.all()), []string{ids[0], ids[2]})
 
-	w.commit("d4", added("b", "secret"))
-	prompt.hears("d4 b +1")
+	require.NotContains(w, decodedCursors(w, late.all()), "c3", "a host may serve a purged commit by its id")
+
+	// A stale clone merges the purged commit back.
+	w.pushBranch("d4", true)
+	w.pushHistory("d3", side("c3", 9), added("b", "secret"), mainline("d4", "d3", 9))
+	require.NotContains(w, ids, prompt.hears("c3 b +1").Events[0].ID)
+}
+
+// decodedCursors leaves out what may have any letters: the ids of the watch and of the cluster, checksums and hashes.
+func decodedCursors(w *patchWorld, events []api.Event) (keys string) {
+	for _, event := range events {
+		raw, err := base64.RawURLEncoding.DecodeString(event.Cursor)
+		require.NoError(w, err)
+		cursor := &wire.WatchCursor{}
+		require.NoError(w, cursor.UnmarshalVT(raw[:len(raw)-crc32.Size]))
+		keys += regexp.MustCompile(`~\w+`).ReplaceAllString(string(cursor.Read.After.Key), "")
+	}
+	return keys
+}
+
+// The fork has sent the patch, so this history's pushes only name it.
+func rebaseRepeatsNoNamedPatch(w *patchWorld) {
+	before, after := "@@ -0,0 +1 @@\n+secret\n", "@@ -1,0 +2 @@\n+secret\n"
+	fork := w.sibling("fork")
+	fork.begin("c1")
+	fork.pushHistory("", mainline("c1", "", 1), patchLine("a", before), patchLine("b", after))
+	named := func(text string) api.PushLine {
+		id, err := blob.Hash([]byte(text))
+		require.NoError(w, err)
+		return api.PushLine{Path: "a", Blob: id.String()}
+	}
+	watch := w.watchAs(w.admin, "secret")
+	w.begin("c1")
+	w.pushHistory("", mainline("c1", "", 1), named(before))
+	watch.hears("c1 a +1")
+	w.pushBranch("d1", false)
+	w.pushHistory("", mainline("d1", "", 1), named(after))
+	watch.hears()
+}
+
+func pullIsNoNewsToAnyQuery(w *patchWorld) {
+	w.beginWithSecret()
+	watches := []*watcher{w.watchAs(w.admin, "secret NOT example"), w.watchAs(w.admin, "secret is:mainline")}
+	w.pushBranch("merge", true)
+	w.pushHistory("c1", mainline("p2", "c1", 3), side("c2", 2), added("key.env", "secret"), mainline("merge", "p2", 4), added("key.env", "secret"))
+	for _, watch := range watches {
+		watch.hears()
+	}
 }
 
 func patchArrivesOnceInParts(w *patchWorld) {

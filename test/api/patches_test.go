@@ -45,6 +45,8 @@ func TestPatches(t *testing.T) {
 		"a watch waits for an import":       watchWaitsForImport,
 		"a patch arrives once":              patchArrivesOnce,
 		"a patch arrives once in parts":     patchArrivesOnceInParts,
+		"a rebase of a named patch":         rebaseRepeatsNoNamedPatch,
+		"a pull is no news":                 pullIsNoNewsToAnyQuery,
 		"a merge repeats no event":          mergeRepeatsNoEvent,
 		"a watch made during an import":     watchMadeDuringImport,
 		"a watch outlasts an empty branch":  watchOutlastsBlankBranch,

@@ -34,6 +34,7 @@ func TestTheLastReleasesHistoryIsPutRightWithNoNewEvent(t *testing.T) {
 	repo.At(on(4)).Commit(pushtest.Files{"inner": "key\n"})
 	repo.Git("switch", "main")
 	repo.At(on(9)).Git("merge", "--no-ff", "--message=Merge", "side")
+	repo.At(on(9)).Commit(pushtest.Files{"last": "key\n"})
 
 	c := harness.NewCluster(t)
 	c.Binary = harness.LastBinary(t)
@@ -87,4 +88,10 @@ func TestTheLastReleasesHistoryIsPutRightWithNoNewEvent(t *testing.T) {
 	push(c.Binary)
 	later, _ := read(cursor)
 	require.Empty(t, later)
+	repo.At(on(11)).Git("commit", "--amend", "--message=Amended again")
+	push(c.Binary)
+	later, _ = read(cursor)
+	require.Empty(t, later)
+	all, _ = read("")
+	require.ElementsMatch(t, ids, all)
 }

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spur-search/spur/internal/base/date"
 )
@@ -25,7 +27,7 @@ const (
 // the same change, the new key keeps the old one's First, Push and arrival. A key from before RecordFormat has only its Commit.
 type Record struct {
 	Commit Commit
-	// First is the commit with which the patch arrived. It decides the id of its event, and that event's place within an epoch.
+	// First is Commit, until the patch is handed on. Then it is what HandedOn has made of the commit with which it arrived.
 	First Commit
 	// Push is the number of the history's push that brought it, or 0 if that came before RecordFormat.
 	Push uint64
@@ -37,7 +39,7 @@ type Record struct {
 	Repeats date.Date
 }
 
-// Key returns the key of the patch at a path. If both ids and the path are very long, it leaves First out.
+// Key returns the key of the patch at a path. If the id and the path are both very long, it leaves First out.
 func (r Record) Key(path []byte) []byte {
 	key := r.appendTo(nil)
 	if len(key)+len("/")+len(path) > maxKeyBytes {
@@ -89,6 +91,45 @@ func parseNumber(digits []byte) uint64 {
 
 // Arrival returns the epoch at which the patch arrived, given the one that published its location.
 func (r Record) Arrival(published uint64) uint64 { return min(cmp.Or(r.Arrived, published), published) }
+
+// hashed begins an ID that is a hash of a commit's. It sorts after any of git's.
+const hashed = "~"
+
+// Origin returns what decides the place of the patch's event within an epoch. Cursors hold that, and a host may serve a
+// purged commit to whoever knows its id. So the ID is a hash, except in a key from before RecordFormat.
+func (r Record) Origin() Commit {
+	if r.First == r.Commit && r.Push != 0 {
+		r.First.ID = hashed + digest([]byte(r.First.ID))[:16]
+	}
+	return r.First
+}
+
+// HandedOn returns First for a patch that continues this one, which is to a path in a history.
+func (r Record) HandedOn(history uint32, path []byte) Commit {
+	if r.First == r.Commit && r.Push == 0 {
+		r.First.ID = hashed + r.EarlierID(history, path)
+	}
+	return r.Origin()
+}
+
+// EarlierID returns the id of the event of a patch that arrived before RecordFormat.
+func (r Record) EarlierID(history uint32, path []byte) string {
+	if r.First != r.Commit {
+		return strings.TrimPrefix(r.First.ID, hashed)
+	}
+	return digest(fmt.Appendf(binary.BigEndian.AppendUint32(nil, history), "%s/%s", r.Commit.ID, path))
+}
+
+// EventID returns that of any later patch's. It takes its repository's number, since a history's is used
+// again, and the generation in which it arrived, since a recovery gives the numbers of repositories and pushes anew.
+func (r Record) EventID(repo uint32, generation uint64, path []byte) string {
+	return digest(fmt.Appendf(nil, "%d %d %d %s/%s", repo, generation, r.Push, r.Origin().ID, path))
+}
+
+func digest(text []byte) string {
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:16])
+}
 
 // Change identifies the lines that a patch adds and removes, wherever in the file they are. It is never 0.
 func Change(text []byte) uint64 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 
 const (
 	// A heritage takes memoryPerReplaced for each patch, and asks for that in batches.
-	memoryPerReplaced, replacedPerBatch = 224, 1024
+	memoryPerReplaced, replacedPerBatch = 256, 1024
 	// publishWait is how long a push waits to learn the arrival of patches that were acknowledged just before it.
 	publishWait = 10 * time.Second
 	// longAgo is an arrival before any watch.
@@ -34,10 +35,13 @@ const (
 //
 // What no patch has claimed by the last part of the push is gone, so one that is added again later is new.
 type heritage struct {
-	push     *push
+	push *push
+	// stored is the history's tree. A repair trusts no content of it, but still has its heritage if the tree can be read.
+	stored   tree.Tree
 	replaced []replacedPatch
-	// index finds them by their commits, their blobs and their changes, each hashed with the path.
-	index []replacedAt
+	// index finds them by their paths, and by their commits, blobs and changes, each hashed with the path.
+	index   []replacedAt
+	changes changeReader
 	// marks has the replaced mainline.
 	marks map[patch.Commit]bool
 	// isRewrite says that commits may have been lost. Otherwise each comes again, and claims its own patches.
@@ -49,6 +53,7 @@ type heritage struct {
 type replacedPatch struct {
 	patch.Stub
 	date date.Date
+	blob blob.ID
 	// isStub says that an earlier part has displaced it already.
 	isStub, isClaimed bool
 }
@@ -104,28 +109,52 @@ func (h *heritage) add(ctx context.Context, e tree.Entry) error {
 			h.index = append(h.index, replacedAt{hash, int32(len(h.replaced))})
 		}
 	}
-	h.replaced = append(h.replaced, replacedPatch{Stub: stub, date: e.Date, isStub: isStub})
+	h.index = append(h.index, replacedAt{stub.Path, int32(len(h.replaced))})
+	h.replaced = append(h.replaced, replacedPatch{Stub: stub, date: e.Date, blob: e.Blob, isStub: isStub})
 	return nil
 }
 
 // seal follows the last add.
 func (h *heritage) seal() { slices.SortFunc(h.index, replacedAt.compare) }
 
-// claim returns the replaced patch that a new one continues, or nil.
-func (h *heritage) claim(next patch.Stub) *replacedPatch {
-	for by, hash := range hashesOf(&next) {
+// unclaimed yields those that the index has under a hash.
+func (h *heritage) unclaimed(hash uint64) iter.Seq[*replacedPatch] {
+	return func(yield func(*replacedPatch) bool) {
+		first, _ := slices.BinarySearchFunc(h.index, replacedAt{hash: hash}, replacedAt.compare)
+		for _, found := range h.index[first:] {
+			if old := &h.replaced[found.at]; found.hash != hash || !old.isClaimed && !yield(old) {
+				return
+			}
+		}
+	}
+}
+
+// continuedBy returns the replaced patch that a new one continues, or nil. It may give the new one its Change.
+func (h *heritage) continuedBy(ctx context.Context, next *patch.Stub, id blob.ID) *replacedPatch {
+	for by, hash := range hashesOf(next) {
 		if hash == 0 || by > 0 && !h.isRewrite {
 			continue
 		}
-		first, _ := slices.BinarySearchFunc(h.index, replacedAt{hash: hash}, replacedAt.compare)
-		for _, found := range h.index[first:] {
-			if found.hash != hash {
-				break
-			}
-			if old := &h.replaced[found.at]; !old.isClaimed && continues(&next, &old.Stub) {
-				old.isClaimed = true
+		for old := range h.unclaimed(hash) {
+			if continues(next, &old.Stub) {
 				return old
 			}
+		}
+	}
+	if !h.isRewrite || next.Blob == 0 {
+		return nil
+	}
+	// A rebase may have moved its lines, and a push that only names a blob leaves its change unknown.
+	for old := range h.unclaimed(next.Path) {
+		if next.Change == 0 {
+			next.Change = h.changes.of(ctx, id)
+		}
+		known := old.Stub
+		if known.Change == 0 && known.Blob != 0 && !old.isStub {
+			known.Change = h.changes.of(ctx, old.blob)
+		}
+		if continues(next, &known) {
+			return old
 		}
 	}
 	return nil
@@ -143,28 +172,34 @@ func continues(next, old *patch.Stub) bool {
 	return isSameChange && (next.Repeats == date.Unknown) == (old.Repeats == date.Unknown)
 }
 
-// recordFor returns the record under which a new patch is stored. isOld says that its commit was searchable before, though the patch may not have been.
-func (h *heritage) recordFor(ctx context.Context, f *file, isOld bool) (patch.Record, error) {
+// recordFor returns the record under which a new patch is stored, and the epoch at which it arrived, or 0 if it is new.
+// isOld says that its commit was searchable before, though the patch may not have been.
+func (h *heritage) recordFor(ctx context.Context, f *file, isOld bool) (_ patch.Record, arrived uint64, err error) {
 	next := h.stubOf(f.Entry)
-	old := h.claim(next)
+	old := h.continuedBy(ctx, &next, f.Blob)
+	if old == nil {
+		if isOld {
+			next.Arrived = longAgo
+		}
+		return next.Record, next.Arrived, nil
+	}
+	old.isClaimed = true
+	if arrived, err = h.arrivalOf(ctx, old.Record); err != nil {
+		return patch.Record{}, 0, err
+	}
+	// Shards keep the arrival of a patch without a record through a new date.
+	keepsLocation := !old.isStub && !h.push.replaces && old.Commit == next.Commit && old.Blob == next.Blob && (old.date == f.Date || old.Push == 0)
 	switch {
-	case old == nil && isOld:
-		next.Arrived = longAgo
-		return next.Record, nil
-	case old == nil:
-		return next.Record, nil
-	case !old.isStub && old.Commit == next.Commit && old.Blob == next.Blob && (old.date == f.Date || old.Push == 0 && old.Arrived == 0):
-		return old.Record, nil // Its location stays. Shards keep the arrival of one without a record through a new date.
+	case keepsLocation:
+		return old.Record, arrived, nil
+	case arrived == 0:
+		return next.Record, 0, nil // It has never been searchable.
 	}
-	arrived, err := h.arrivalOf(ctx, old.Record)
-	if arrived == 0 {
-		return next.Record, err // It has never been searchable.
-	}
-	next.First, next.Push, next.Arrived = old.First, old.Push, arrived
+	next.First, next.Push, next.Arrived = old.HandedOn(h.push.before.Repo.Id, patch.Path(f.Path)), old.Push, arrived
 	if next.Blob == old.Blob {
 		next.Change, next.Repeats = cmp.Or(next.Change, old.Change), cmp.Or(next.Repeats, old.Repeats)
 	}
-	return next.Record, nil
+	return next.Record, arrived, nil
 }
 
 // arrivalOf returns 0 for a patch whose push is still pending.
@@ -198,14 +233,45 @@ func (h *heritage) arrivalOf(ctx context.Context, old patch.Record) (uint64, err
 // next part: the file itself if it lies beyond that place, or else a stub, or nothing if it was claimed. at counts the patches.
 func (h *heritage) leftover(e tree.Entry, end uint32, at *int) (_ file, isLeft bool, err error) {
 	if _, isStub := patch.StubOf(e.Path); !isStub && patch.IsMark(e.Path) {
-		return file{Entry: e, unchanged: true}, patch.CommitOf(e.Path).Place > end, nil
+		return file{Entry: e, unchanged: true}, patch.CommitOf(e.Path).Place > end && !h.push.replaces, nil
 	}
 	old := &h.replaced[*at]
 	*at++
-	if old.isClaimed || old.isStub || old.Commit.Place > end {
+	if old.isClaimed || !h.push.replaces && (old.isStub || old.Commit.Place > end) {
 		return file{Entry: e, unchanged: true}, !old.isClaimed, nil
 	}
 	stub := file{Entry: tree.Entry{Path: old.Key()}, content: old.Text()}
 	stub.Blob, err = blob.Hash(stub.content)
 	return stub, true, err
+}
+
+// changeReader reads the changes of stored patches from the shards. A push needs no shard, so it gives up after a failure, and after
+// mostChangesRead patches. It passes over any of more than mostChangeBytes. Those whose changes stay unknown may arrive again.
+type changeReader struct {
+	blobs Blobs
+	at    wire.Point
+	// known also has the changes that the push itself has sent.
+	known map[blob.ID]uint64
+	reads int
+}
+
+const mostChangesRead, mostChangeBytes = 10_000, 1 << 20
+
+// of returns 0 if the change is unknown.
+func (r *changeReader) of(ctx context.Context, id blob.ID) uint64 {
+	if change, isKnown := r.known[id]; isKnown || r.reads >= mostChangesRead {
+		return change
+	}
+	r.reads, r.known[id] = r.reads+1, 0
+	found, isAnswered := r.blobs.Lookup(ctx, r.at, []blob.ID{id}, false)
+	if found[id] != nil && found[id].Size <= mostChangeBytes {
+		found, isAnswered = r.blobs.Lookup(ctx, r.at, []blob.ID{id}, true)
+	}
+	if !isAnswered {
+		r.reads = mostChangesRead
+	}
+	if text := found[id].GetText(); len(text) > 0 {
+		r.known[id] = patch.Change(text)
+	}
+	return r.known[id]
 }

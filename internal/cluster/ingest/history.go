@@ -53,6 +53,8 @@ type historyPush struct {
 	currentDate, earliestSide date.Date
 	// given has a hash of each patch's commit and path since then, and sideBlobs one of each side patch's path and blob.
 	given, sideBlobs map[uint64]bool
+	// sidesArrived has, by a hash of each path, the last arrival of its side patches, or 0 if any is new.
+	sidesArrived map[uint64]uint64
 	// waiting has side commits' patches, until their merge tells the date of those that have none.
 	waiting patchQueue
 	// ready has the files that are next for the ordinary push.
@@ -139,6 +141,7 @@ func (p *push) beginHistory() error {
 	header.Full = h.base.ID == "" || h.base.ID != p.last.GetId() || end.GetHasLeftovers()
 	if p.before.Format >= patch.RecordFormat {
 		h.heritage = &heritage{push: p, marks: map[patch.Commit]bool{}, isRewrite: branch.HistoryState.GetRewritten() || end.GetUnfinished()}
+		h.heritage.changes = changeReader{blobs: p.in.cfg.Blobs, at: p.before.Point(), known: map[blob.ID]uint64{}}
 		h.isChecked = h.base.ID == "" || len(end.GetChain()) > 0
 		h.putsRight = len(end.GetChain()) == 0 || end.GetPutsRight()
 	}
@@ -202,8 +205,18 @@ func (h *historyPush) readStored(ctx context.Context) error {
 	if h == nil || h.heritage == nil || !h.push.header.Full {
 		return nil
 	}
+	p := h.push
+	h.heritage.stored = p.in.cfg.Trees.Open(p.last.GetTree())
+	err := h.scanStored(ctx)
+	if p.replaces && p.isTreesFault(ctx, err) {
+		h.heritage.stored, h.heritage.replaced, h.heritage.index, err = p.in.cfg.Trees.Open(nil), nil, nil, nil
+	}
+	return err
+}
+
+func (h *historyPush) scanStored(ctx context.Context) error {
 	mainline := make([]string, h.base.Place)
-	for entry, err := range h.push.old.tree.Scan(ctx) {
+	for entry, err := range h.heritage.stored.Scan(ctx) {
 		switch {
 		case err != nil:
 		case !h.isKept(entry.Path):
@@ -243,6 +256,7 @@ func (h *historyPush) takeCommit(ctx context.Context, f file) error {
 	line := f.commit
 	if h.current == nil || !h.current.Side {
 		h.given, h.sideBlobs, h.earliestSide = map[uint64]bool{}, map[uint64]bool{}, date.Unknown
+		h.sidesArrived = map[uint64]uint64{}
 	}
 	h.current, h.currentDate = &patch.Commit{ID: line.id, Place: h.last.Place + 1, Side: line.isSide}, date.Unknown
 	if f.Date > date.Of(h.push.out.begun.Add(mostAhead)) {
@@ -292,6 +306,9 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 		record.Push = h.push.last.GetNumber() + 1
 		if !f.reference && !f.Oversized {
 			record.Change = patch.Change(f.content)
+			if h.push.header.Full && h.heritage.isRewrite && len(h.heritage.replaced) > 0 {
+				h.heritage.changes.known[f.Blob] = record.Change
+			}
 		}
 		if !h.current.Side && !f.Oversized && (f.isMerged || h.sideBlobs[content]) {
 			record.Repeats = h.earliestSide
@@ -310,9 +327,20 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 func (h *historyPush) addPatch(ctx context.Context, f file) error {
 	f.Date, f.hasDate = cmp.Or(f.Date, h.lastDate), true
 	if h.heritage != nil && h.push.header.Full {
-		record, err := h.heritage.recordFor(ctx, &f, h.putsRight && h.heritage.marks[h.last])
+		record, arrived, err := h.heritage.recordFor(ctx, &f, h.putsRight && h.heritage.marks[h.last])
 		if err != nil {
 			return err
+		}
+		path := maphash.Bytes(patchSeed, patch.Path(f.Path))
+		ofSides, hasSides := h.sidesArrived[path]
+		switch {
+		case !record.Commit.Side && arrived == 0 && record.Repeats != date.Unknown:
+			record.Arrived = ofSides // A pull's merge only repeats old patches, so it is no news even to a query that finds none of them.
+		case !record.Commit.Side:
+		case arrived == 0, hasSides && ofSides == 0:
+			h.sidesArrived[path] = 0
+		default:
+			h.sidesArrived[path] = max(ofSides, arrived)
 		}
 		f.Path = record.Key(patch.Path(f.Path))
 	}
@@ -368,7 +396,11 @@ func (h *historyPush) keepStored(ctx context.Context, end *wire.HistoryEnd) erro
 		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "the stored tree of %s is damaged", p.header.Repo)
 	}
 	present, leftovers, at := p.present, 0, 0
-	for entry, err := range p.old.tree.Scan(ctx) {
+	stored := p.old.tree
+	if h.heritage != nil {
+		stored = h.heritage.stored
+	}
+	for entry, err := range stored.Scan(ctx) {
 		if err != nil {
 			return err
 		}

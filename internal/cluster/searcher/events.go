@@ -2,9 +2,6 @@ package searcher
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"maps"
 	"slices"
 	"strings"
@@ -284,15 +281,10 @@ func (p *eventPage) cursorAfter(at *wire.Arrival) (string, error) {
 }
 
 // eventID leaves out what a rename, a repair or a rewrite could change of the same patch.
-// It has the repository's number, since a history's is used again, and the generation in which it arrived, since a recovery gives numbers anew.
-// A patch without a record keeps the id that it had in format 7.
 func eventID(at *wire.Location, history *wire.RepoName) string {
-	record := patch.RecordOf(at.Path)
-	named := binary.BigEndian.AppendUint32(nil, history.Id)
-	if record.Push != 0 {
-		named = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, history.Parent), record.Arrival(at.Arrived)/wire.GenerationGap)
+	record, path := patch.RecordOf(at.Path), patch.Path(at.Path)
+	if record.Push == 0 {
+		return record.EarlierID(history.Id, path)
 	}
-	named = append(named, record.First.ID+"/"...)
-	sum := sha256.Sum256(append(named, patch.Path(at.Path)...))
-	return hex.EncodeToString(sum[:16])
+	return record.EventID(history.Parent, record.Arrival(at.Arrived)/wire.GenerationGap, path)
 }

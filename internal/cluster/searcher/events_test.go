@@ -16,7 +16,7 @@ func TestNumbersThatAreGivenAgainGiveNoEventAnothersID(t *testing.T) {
 		return eventID(&wire.Location{Repo: history, Path: key, Arrived: arrived}, &wire.RepoName{Id: history, Parent: parent})
 	}
 	first := id(wire.HistoryBits|1, 1, 10)
-	require.Equal(t, first, id(wire.HistoryBits|2, 1, 20), "the history was turned off and on")
+	require.Equal(t, first, id(wire.HistoryBits|1, 1, 20), "a refill has published it again")
 	require.NotEqual(t, first, id(wire.HistoryBits|1, 2, 20), "another repository has the history's number")
 	require.NotEqual(t, first, id(wire.HistoryBits|1, 1, wire.GenerationGap+10), "a recovery has given both numbers anew")
 }

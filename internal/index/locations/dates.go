@@ -1,7 +1,6 @@
 package locations
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -78,23 +77,4 @@ func (n *newestFirst) compare(a, b Ref) int {
 func (n *newestFirst) add(at Ref) {
 	i := sort.Search(len(n.refs), func(i int) bool { return n.compare(n.refs[i], at) > 0 })
 	n.refs = slices.Insert(n.refs[:min(len(n.refs), n.limit-1)], i, at)
-}
-
-// KeepArrival gives an event the arrival of its live location, if it only changes that location's date.
-func (spans Spans) KeepArrival(e *Event) {
-	key := e.groupKey()
-	for _, s := range slices.Backward(spans) {
-		next := s.after(key, e.Repo)
-		if next == s.first {
-			continue
-		}
-		last := s.run.event(next - 1)
-		if last.Repo() != e.Repo || !bytes.Equal(last.Path(), e.Path) || last.Attributes() != e.Attributes {
-			continue
-		}
-		if last.Word() != 0 && last.Date() != e.Date {
-			e.Arrived = last.Arrived()
-		}
-		return
-	}
 }

@@ -35,7 +35,7 @@ type Event struct {
 	Epoch uint64
 	// Date is no part of the location: a new one is a new event. A tombstone has none.
 	Date date.Date
-	// Arrived is set where a change of access or of date has made the event for a history's location. It is the epoch that published the location.
+	// Arrived is set where a change of access, or a push that continues it, has made the event for a history's location. It is the epoch that published the location.
 	Arrived uint64
 	// Withdraws says that an earlier run has the location with other readers, so that a sweep is due. Only Build reads it.
 	Withdraws bool

@@ -14,7 +14,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/date"
-	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/index/access"
@@ -305,15 +304,13 @@ func (s *Stager) indexBatch(ctx context.Context, p *stagedPush, b *batch) (uncla
 		if isNew {
 			file.setText(file.decode(id, content))
 		}
+		earlier := earlierPatches{spans: file.spans}
 		for _, op := range ops {
 			if err := sched.Pause(ctx); err != nil {
 				return err
 			}
 			e := p.event(op)
-			// A push gives a patch with a record a new key for a new date. One without it has only its location to keep its arrival.
-			if wire.IsHistory(e.Repo) && e.Word != 0 && len(file.spans) > 0 && !patch.IsMark(e.Path) && patch.RecordOf(e.Path).Push == 0 {
-				file.spans.KeepArrival(&e)
-			}
+			earlier.handOn(&e)
 			if e.Word != 0 && !file.classify(&e) {
 				unclassified = append(unclassified, e)
 				continue

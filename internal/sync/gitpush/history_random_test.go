@@ -212,7 +212,8 @@ func (p *patchTrial) follow(lines map[[2]string][]string, step int) {
 	merged := map[string][]string{}
 	for line := range strings.Lines(p.Git("rev-list", "--first-parent", "--merges", "HEAD")) {
 		merge := strings.TrimSpace(line)
-		merged[merge] = strings.Fields(p.Git("rev-list", merge+"^@", "^"+merge+"^"))
+		earlier := strings.Fields(p.Git("rev-list", merge+"^")) // With these clocks, git wouldn't leave them all out itself.
+		merged[merge] = slices.DeleteFunc(strings.Fields(p.Git("rev-list", merge+"^@")), func(id string) bool { return slices.Contains(earlier, id) })
 	}
 	lost, copies := maps.Clone(p.patches), map[string]int{}
 	maps.DeleteFunc(lost, func(at [2]string, _ modelPatch) bool { return lines[at] != nil })

@@ -20,13 +20,12 @@ const mostChecks = 16
 type Commit struct {
 	git.Commit
 	// IsSide says that it isn't on the mainline. The next commit that is has merged it.
-	IsSide bool
-	// Merged has its other parents.
-	Merged []string
+	IsSide  bool
+	isMerge bool
 }
 
 // isSideMerge reports a commit whose patches have only the lines that none of its parents has.
-func (c Commit) isSideMerge() bool { return c.IsSide && len(c.Merged) > 0 }
+func (c Commit) isSideMerge() bool { return c.IsSide && c.isMerge }
 
 // node is a commit with all its parents.
 type node struct {
@@ -84,7 +83,7 @@ func appendUnseen(commits []Commit, graph map[string]*node, tip string) []Commit
 		path = path[:len(path)-1]
 		delete(graph, id)
 		commit := git.Commit{ID: id, Parent: n.firstParent(), Time: time.Unix(n.seconds, 0).UTC()}
-		commits = append(commits, Commit{commit, true, n.parents[min(1, len(n.parents)):]})
+		commits = append(commits, Commit{commit, true, len(n.parents) > 1})
 	}
 	return commits
 }

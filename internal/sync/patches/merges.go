@@ -25,7 +25,7 @@ func (m *Maker) listMerged(ctx context.Context, commits []Commit) (map[string][]
 	var input strings.Builder
 	for _, c := range commits {
 		if c.isSideMerge() {
-			fmt.Fprintln(&input, c.ID, c.Parent, strings.Join(c.Merged, " "))
+			fmt.Fprintln(&input, c.ID) // Git finds the parents itself. It would cut a line that had some dozens.
 		}
 	}
 	if input.Len() == 0 {

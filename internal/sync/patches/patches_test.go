@@ -219,6 +219,20 @@ func TestAMergeInsideABranchHasTheLinesThatNoParentHas(t *testing.T) {
 	require.Equal(t, merged{"both", "clean"}, repeats)
 }
 
+func TestAMergeInsideABranchMayHaveManyParents(t *testing.T) {
+	t.Parallel()
+	repo := pushtest.Init(t, t.TempDir())
+	root := repo.Commit(pushtest.Files{"a": "a\n"})
+	args := []string{"commit-tree", repo.Commit(pushtest.Files{"key": "key\n"}) + "^{tree}", "-m", "Wide"}
+	for i := range 30 {
+		args = append(args, "-p", repo.Git("commit-tree", root+"^{tree}", "-p", root, "-m", strconv.Itoa(i)))
+	}
+	repo.Git("update-ref", "HEAD", repo.Git("commit-tree", root+"^{tree}", "-p", root, "-p", repo.Git(args...), "-m", "Merge"))
+	_, all, err := collect(t, repo, root)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"key": "@@ -0,0 +1 @@\n+key\n"}, all.patches[30])
+}
+
 func TestATreeThatIsOutOfOrderChangesNothing(t *testing.T) {
 	t.Parallel()
 	repo := pushtest.Init(t, t.TempDir())
