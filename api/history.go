@@ -54,6 +54,9 @@ const MaxPastChanges = 100_000
 // A pusher that has all of its commits sends it again.
 const UncheckedChain = "unchecked"
 
+// MaxOwnRanges bounds PushLine.Except.
+const MaxOwnRanges = 8
+
 // MaxCountedHistories is where the counts of a HistoryScope stop.
 const MaxCountedHistories = 10_000
 

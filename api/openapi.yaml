@@ -1234,6 +1234,7 @@ components:
         parent: {type: string, description: "A mainline commit's first parent."}
         side: {type: boolean, description: "The next mainline commit merged this one."}
         merged: {type: boolean, description: "Each line of this merge's patch is in a patch that its side commits made to the file, so it is no new event."}
+        except: {type: array, maxItems: 8, items: {type: array, minItems: 2, maxItems: 2, items: {type: integer}}, description: "With merged: the first and last numbers of lines that are the merge's own. Those of removed lines are negative."}
     Attributes:
       type: object
       description: >-

@@ -90,6 +90,8 @@ type PushLine struct {
 	Side   bool   `json:"side,omitzero"`
 	// Merged is for a mainline commit's patch. It says that each of its lines is in a patch of that commit's side commits, to the same path.
 	Merged bool `json:"merged,omitzero"`
+	// Except goes with Merged, and has up to MaxOwnRanges ranges of lines that aren't, as a first and a last number. Those of removed lines are negative.
+	Except [][2]int32 `json:"except,omitempty"`
 
 	Path       string `json:"path,omitempty"`
 	PathBase64 []byte `json:"path_base64,omitempty"`

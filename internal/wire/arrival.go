@@ -72,7 +72,7 @@ func (r *Arrivals) Has(published uint64, history uint32, key func() []byte) bool
 	}
 	own := key()
 	record := patch.RecordOf(own)
-	if r.SkipsRepeatsFrom != nil && uint32(record.Repeats) >= max(1, *r.SkipsRepeatsFrom) {
+	if record.OnlyRepeats() && r.SkipsRepeatsOf(record) {
 		return false
 	}
 	if epoch := record.Arrival(published); epoch != after.GetEpoch() && epoch != through.GetEpoch() {
@@ -80,6 +80,11 @@ func (r *Arrivals) Has(published uint64, history uint32, key func() []byte) bool
 	}
 	at := ArrivalOf(published, history, own)
 	return after.Compare(at) < 0 && through.Compare(at) >= 0
+}
+
+// SkipsRepeatsOf reports whether the lines that a merge's patch repeats give no event.
+func (r *Arrivals) SkipsRepeatsOf(record patch.Record) bool {
+	return r.SkipsRepeatsFrom != nil && uint32(record.Repeats) >= max(1, *r.SkipsRepeatsFrom)
 }
 
 // Between returns a range that leaves out the same repeats.

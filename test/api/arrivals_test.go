@@ -150,12 +150,22 @@ func mergeRepeatsNoEvent(w *patchWorld) {
 	w.pushHistory("c2", side("s1", 3), added("a", "secret"), added("b", "secret one"), side("s2", 3), added("b", "secret two"),
 		mainline("c3", "c2", 9), added("a", "secret"), sum, added("own", "secret"))
 	for _, watch := range []*watcher{plain, since2} {
-		watch.hears("c3 own +1", "s1 a +1", "s1 b +1", "s2 b +1")
+		page := watch.page(api.EventsRequest{})
+		require.ElementsMatch(w, []string{"c3 own +1", "s1 a +1", "s1 b +1", "s2 b +1"}, showEvents(page.Events))
+		watch.cursor = page.Cursor
 	}
 	for _, watch := range []*watcher{ofMainline, since4} {
 		watch.hears("c3 a +1", "c3 b +1 +2", "c3 own +1")
 	}
 	ofBoth.hears("c3 b +1 +2")
+
+	// The merge has resolved a conflict, on a line that only one of the watches matches.
+	ofOwn, resolved := w.watchAs(w.admin, "resolved"), patchLine("c", "@@ -3 +3,2 @@\n-resolved\n+secret\n+other\n")
+	resolved.Merged, resolved.Except = true, [][2]int32{{-3, -3}, {4, 4}}
+	w.pushBranch("c4", true)
+	w.pushHistory("c3", side("s3", 9), added("c", "secret"), mainline("c4", "c3", 9), resolved)
+	plain.hears("s3 c +1")
+	ofOwn.hears("c4 c -3")
 }
 
 func watchMadeDuringImport(w *patchWorld) {

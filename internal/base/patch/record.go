@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -35,15 +36,43 @@ type Record struct {
 	Change uint64
 	// Arrived is the epoch that published Push, once the patch has been handed on. Until then it is 0, and the location has that epoch.
 	Arrived uint64
-	// Repeats is set for a merge's patch whose lines are all in the patches of the commits that it merged. It is the earliest of their dates.
+	// Repeats is set for a merge's patch whose lines, but for Own, are in the patches of the commits that it merged. It is the earliest of their dates.
 	Repeats date.Date
+	Own     Lines
 }
 
-// Key returns the key of the patch at a path. If the id and the path are both very long, it leaves First out.
+// OnlyRepeats reports a merge's patch that has no line of its own.
+func (r Record) OnlyRepeats() bool { return r.Repeats != date.Unknown && r.Own == "" }
+
+// Lines is some of a patch's, as ranges of their numbers. Those of removed lines are negative.
+type Lines string
+
+// LinesOf takes the two ends of each range.
+func LinesOf(ranges [][2]int32) Lines {
+	var ends []string
+	for _, r := range ranges {
+		ends = append(ends, strconv.FormatInt(int64(min(r[0], r[1])), base), strconv.FormatInt(int64(max(r[0], r[1])), base))
+	}
+	return Lines(strings.Join(ends, " "))
+}
+
+// Has reports whether a line is among them.
+func (l Lines) Has(number int64) bool {
+	for ends := range slices.Chunk(strings.Fields(string(l)), 2) {
+		first, _ := strconv.ParseInt(ends[0], base, 64) // Only this package writes them.
+		last, _ := strconv.ParseInt(ends[1], base, 64)
+		if first <= number && number <= last {
+			return true
+		}
+	}
+	return false
+}
+
+// Key returns the key of the patch at a path. If the id and the path are both very long, it leaves out First, and what a merge repeats.
 func (r Record) Key(path []byte) []byte {
 	key := r.appendTo(nil)
 	if len(key)+len("/")+len(path) > maxKeyBytes {
-		r.First = r.Commit
+		r.First, r.Repeats, r.Own = r.Commit, date.Unknown, ""
 		key = r.appendTo(nil)
 	}
 	return fmt.Appendf(key, "/%s", path)
@@ -60,15 +89,16 @@ func (r Record) appendTo(key []byte) []byte {
 			key = strconv.AppendUint(key, number, base)
 		}
 	}
+	key = append(key, separator...)
 	if r.First != r.Commit {
-		key = r.First.appendTo(append(key, separator...))
+		key = r.First.appendTo(key)
 	}
-	return bytes.TrimRight(key, separator)
+	return bytes.TrimRight(append(key, separator+r.Own...), separator)
 }
 
 // RecordOf returns that of a patch's key.
 func RecordOf(key []byte) Record {
-	const fields = 6
+	const fields = 7
 	head, _, _ := bytes.Cut(key, []byte("/"))
 	var parts [fields][]byte
 	for i := range parts {
@@ -77,7 +107,7 @@ func RecordOf(key []byte) Record {
 	commit := parseCommit(parts[0])
 	return Record{
 		Commit: commit, Push: parseNumber(parts[1]), Change: parseNumber(parts[2]), Arrived: parseNumber(parts[3]),
-		Repeats: date.Date(parseNumber(parts[4])), First: cmp.Or(parseCommit(parts[5]), commit),
+		Repeats: date.Date(parseNumber(parts[4])), First: cmp.Or(parseCommit(parts[5]), commit), Own: Lines(parts[6]),
 	}
 }
 

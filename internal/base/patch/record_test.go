@@ -12,6 +12,7 @@ func TestKeysHoldTheirRecords(t *testing.T) {
 	for want, record := range map[string]Record{
 		"0000001am9f2c/src/a.go":                      {Commit: own, First: own},
 		"0000001am9f2c|7|z/src/a.go":                  {Commit: own, First: own, Push: 7, Change: 35},
+		"0000001am9f2c|1|||5||-8 -7 3 3/src/a.go":     {Commit: own, First: own, Push: 1, Repeats: 5, Own: LinesOf([][2]int32{{-7, -8}, {3, 3}})},
 		"0000001am9f2c|||10|5|00000003s5e01/src/a.go": {Commit: own, First: first, Arrived: 36, Repeats: 5},
 	} {
 		key := record.Key([]byte("src/a.go"))

@@ -169,7 +169,7 @@ func continues(next, old *patch.Stub) bool {
 		return isSameChange || next.Commit.Side != old.Commit.Side // A merge has other lines on the mainline than off it.
 	}
 	// A merge's repeat of its side commits gave no event, so it can't stand for one that does.
-	return isSameChange && (next.Repeats == date.Unknown) == (old.Repeats == date.Unknown)
+	return isSameChange && next.OnlyRepeats() == old.OnlyRepeats()
 }
 
 // recordFor returns the record under which a new patch is stored, and the epoch at which it arrived, or 0 if it is new.
@@ -197,7 +197,10 @@ func (h *heritage) recordFor(ctx context.Context, f *file, isOld bool) (_ patch.
 	}
 	next.First, next.Push, next.Arrived = old.HandedOn(h.push.before.Repo.Id, patch.Path(f.Path)), old.Push, arrived
 	if next.Blob == old.Blob {
-		next.Change, next.Repeats = cmp.Or(next.Change, old.Change), cmp.Or(next.Repeats, old.Repeats)
+		next.Change = cmp.Or(next.Change, old.Change)
+		if next.Repeats == date.Unknown {
+			next.Repeats, next.Own = old.Repeats, old.Own
+		}
 	}
 	return next.Record, arrived, nil
 }

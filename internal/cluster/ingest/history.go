@@ -311,7 +311,7 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 			}
 		}
 		if !h.current.Side && !f.Oversized && (f.isMerged || h.sideBlobs[content]) {
-			record.Repeats = h.earliestSide
+			record.Repeats, record.Own = h.earliestSide, f.own
 		}
 	}
 	// A sum tests each patch, so all of a file's must have one language and class: those of the path.
@@ -334,7 +334,7 @@ func (h *historyPush) addPatch(ctx context.Context, f file) error {
 		path := maphash.Bytes(patchSeed, patch.Path(f.Path))
 		ofSides, hasSides := h.sidesArrived[path]
 		switch {
-		case !record.Commit.Side && arrived == 0 && record.Repeats != date.Unknown:
+		case !record.Commit.Side && arrived == 0 && record.OnlyRepeats():
 			record.Arrived = ofSides // A pull's merge only repeats old patches, so it is no news even to a query that finds none of them.
 		case !record.Commit.Side:
 		case arrived == 0, hasSides && ofSides == 0:

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -37,8 +38,9 @@ type file struct {
 	sameBlob, unchanged bool
 	// hasDate says that the push gives it one, and onlyDate that its line has nothing else. redated says that it is unchanged but for that.
 	hasDate, onlyDate, redated bool
-	// isMerged is api.PushLine's Merged.
+	// isMerged and own are api.PushLine's Merged and Except.
 	isMerged bool
+	own      patch.Lines
 	// commit is set if the line is one of a history's commits, and no file. Only its Date is set then.
 	commit *commitLine
 }
@@ -93,7 +95,10 @@ func (f *file) parse(text []byte) error {
 		return err
 	}
 	f.Date, f.hasDate = date.Of(line.Date), !line.Date.IsZero()
-	f.isMerged = line.Merged
+	if len(line.Except) > count(line.Merged)*api.MaxOwnRanges {
+		return fmt.Errorf(`"except" goes with "merged", and has at most %d ranges`, api.MaxOwnRanges)
+	}
+	f.isMerged, f.own = line.Merged, patch.LinesOf(line.Except)
 	kinds := count(line.Content != nil, line.ContentBase64 != nil, line.Blob != "", line.Symlink, line.Oversized, line.Delete)
 	if kinds == 0 && f.hasDate && line.Attributes == (api.Attributes{}) {
 		f.onlyDate = true

@@ -137,6 +137,9 @@ type keptEvent struct {
 	id   string
 	at   *wire.Arrival
 	size int
+	// own, unless it is empty, has the only lines of a merge's patch that are news. hasLines and hasOwn say whether any line, and any of those, has matched.
+	own              patch.Lines
+	hasLines, hasOwn bool
 }
 
 // begin gives an export the page's whole range.
@@ -177,6 +180,9 @@ func (p *eventPage) turnTo(at *wire.Location, history *wire.RepoName) {
 	p.adding = nil
 	if p.wanted().Has(at.Arrived, at.Repo, at.GetPath) {
 		p.adding = &keptEvent{id: eventID(at, history), at: wire.ArrivalOf(at.Arrived, at.Repo, at.Path), size: perEvent + 4*len(at.Path)}
+		if record := patch.RecordOf(at.Path); p.wanted().SkipsRepeatsOf(record) {
+			p.adding.own = record.Own
+		}
 	}
 }
 
@@ -190,8 +196,17 @@ func (p *eventPage) BeginFile(_ uint32, head *api.ExportFile) {
 
 // AddLine implements ExportOutput.
 func (p *eventPage) AddLine(line *api.Line) {
-	switch event := p.adding; {
-	case event == nil, p.omitsLines:
+	event := p.adding
+	if event == nil {
+		return
+	}
+	number := int64(line.Number)
+	if line.Sign == api.SignRemoved {
+		number = -number
+	}
+	event.hasLines, event.hasOwn = true, event.hasOwn || event.own == "" || event.own.Has(number)
+	switch {
+	case p.omitsLines:
 	case event.size >= api.MaxEventsBytes:
 		event.MoreLines = true
 	default:
@@ -204,7 +219,7 @@ func (p *eventPage) AddLine(line *api.Line) {
 
 // EndFile implements ExportOutput.
 func (p *eventPage) EndFile(*api.ExportFile) error {
-	if p.adding == nil {
+	if p.adding == nil || p.adding.hasLines && !p.adding.hasOwn {
 		return nil
 	}
 	i, _ := slices.BinarySearchFunc(p.kept, p.adding.at, func(kept *keptEvent, at *wire.Arrival) int { return kept.at.Compare(at) })

@@ -39,6 +39,7 @@ type historyEntry struct {
 	offset   int64
 	size     int
 	isMerged bool
+	except   [][2]int32
 }
 
 func (p *historyPart) Commit(commit patches.Commit) error {
@@ -62,7 +63,10 @@ func (p *historyPart) Patch(patch patches.Patch) error {
 		p.leftOut++
 		return nil
 	}
-	entry := historyEntry{file: file{path: patch.Path, kind: oversized}, offset: p.size, size: len(patch.Text), isMerged: patch.IsMerged && p.marksMerged}
+	entry := historyEntry{file: file{path: patch.Path, kind: oversized}, offset: p.size, size: len(patch.Text)}
+	if p.marksMerged {
+		entry.isMerged, entry.except = patch.IsMerged, patch.Except
+	}
 	if patch.Text != nil {
 		id, err := blob.Hash(patch.Text)
 		if err != nil {
@@ -104,7 +108,7 @@ func (p *historyPart) lines(held idSet, sent *Result) iter.Seq2[api.PushLine, er
 			default:
 				line = sent.line(loaded{file: entry.file})
 			}
-			line.Merged = entry.isMerged
+			line.Merged, line.Except = entry.isMerged, entry.except
 			if !yield(line, err) {
 				return
 			}

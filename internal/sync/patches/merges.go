@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"iter"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/sync/git"
 )
@@ -129,21 +131,55 @@ func (m *mergeMarker) Commit(commit Commit) error {
 }
 
 func (m *mergeMarker) Patch(p Patch) error {
-	p.IsMerged = !m.isSide && len(m.lines) > 0 && p.Text != nil
-	path := maphash.String(lineSeed, p.Path)
-	for line := range bytes.Lines(p.Text) {
-		if !m.isSide && !p.IsMerged {
-			break
+	switch {
+	case m.isSide:
+		for _, hash := range changedLines(p) {
+			if len(m.lines) < mostMergedLines {
+				m.lines[hash] = true
+			}
 		}
-		if _, isChanged := patch.Signs(0).Text(line); !isChanged {
-			continue
-		}
-		hash := 3*path + maphash.Bytes(lineSeed, line)
-		if !m.isSide {
-			p.IsMerged = m.lines[hash]
-		} else if len(m.lines) < mostMergedLines {
-			m.lines[hash] = true
-		}
+	case len(m.lines) > 0:
+		m.mark(&p)
 	}
 	return m.Visitor.Patch(p)
+}
+
+// mark leaves a patch alone if it repeats no line, or if its own lines are in too many places.
+func (m *mergeMarker) mark(p *Patch) {
+	var own [][2]int32
+	hasRepeats, followsOwn := false, false
+	for number, hash := range changedLines(*p) {
+		isOwn := !m.lines[hash]
+		switch {
+		case !isOwn:
+			hasRepeats = true
+		case followsOwn && (number < 0) == (own[len(own)-1][1] < 0):
+			own[len(own)-1][1] = number
+		case len(own) == api.MaxOwnRanges:
+			return
+		default:
+			own = append(own, [2]int32{number, number})
+		}
+		followsOwn = isOwn
+	}
+	if hasRepeats {
+		p.IsMerged, p.Except = true, own
+	}
+}
+
+// changedLines yields each one's number, which is negative for a removed line, and its hash with the path.
+func changedLines(p Patch) iter.Seq2[int32, uint64] {
+	return func(yield func(int32, uint64) bool) {
+		var numbers patch.Numbers
+		path := maphash.String(lineSeed, p.Path)
+		for line := range bytes.Lines(p.Text) {
+			number := int32(numbers.Pass(line))
+			if line[0] == patch.Removed {
+				number = -number
+			}
+			if number != 0 && !yield(number, 3*path+maphash.Bytes(lineSeed, line)) {
+				return
+			}
+		}
+	}
 }

@@ -30,6 +30,8 @@ type Patch struct {
 	Text []byte
 	// IsMerged says that the commit is a merge on the mainline, and that each of these lines is in a patch that a side commit of it made to the file.
 	IsMerged bool
+	// Except is as in api.PushLine, and has the lines for which that doesn't hold.
+	Except [][2]int32
 }
 
 // Maker reads one repository's history. It is for one goroutine.

@@ -30,14 +30,14 @@ type collected struct {
 	patches []map[string]string
 }
 
-// merged has the paths of the patches with IsMerged.
+// merged has the path and the own lines of each patch with IsMerged.
 type merged []string
 
 func (*merged) Commit(Commit) error { return nil }
 
 func (m *merged) Patch(patch Patch) error {
 	if patch.IsMerged {
-		*m = append(*m, patch.Path)
+		*m = append(*m, fmt.Sprint(patch.Path, patch.Except))
 	}
 	return nil
 }
@@ -216,7 +216,7 @@ func TestAMergeInsideABranchHasTheLinesThatNoParentHas(t *testing.T) {
 	require.NoError(t, err)
 	var repeats merged
 	require.NoError(t, maker.Each(t.Context(), commits, &repeats))
-	require.Equal(t, merged{"both", "clean"}, repeats)
+	require.Equal(t, merged{"both[]", "clean[]", "key.env[[2 2]]"}, repeats)
 }
 
 func TestAMergeInsideABranchMayHaveManyParents(t *testing.T) {
