@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -45,8 +46,10 @@ const (
 	copyRounds = 8
 	// copyGreeting is how long a twin has to begin. After two rounds, one that has stopped is known to be down.
 	copyGreeting = 2 * time.Second
-	// copySilence allows for the twin's save, and for a slow disk at either end.
-	copySilence = 30 * time.Second
+	// A twin may keep a copy waiting for copySilence, which allows for its save, and earns more time at slowestCopy bytes a second.
+	copySilence, slowestCopy = 30 * time.Second, 256 << 10
+	// A twin that has used that up gives no copy for stalledFor. Its disk may hang, and each of its shards would wait as long.
+	stalledFor = 2 * time.Minute
 	// Copying a byte is over copyGain times as quick as indexing it.
 	copyGain = 16
 	// A replica that replays the log asks for a shortcut after firstShortcut, when most have caught up, and then ever more rarely.
@@ -222,17 +225,18 @@ func (h *host) openCopy(ctx context.Context, twin *wire.Node, req *wire.CopyRequ
 	if err != nil {
 		return err
 	}
-	next := func() (*wire.CopyPiece, error) {
-		defer silence.Reset(copySilence)
-		return stream.Recv()
-	}
-	greeting, err := next()
+	greeting, err := stream.Recv()
+	silence.Stop()
 	if err != nil {
 		return err
 	}
 	if greeting.Declined {
 		return errDeclined
 	}
+	next := whileQuick(stream.Recv, func() {
+		h.feed.stalledTwins.add(twin.Name)
+		cancel()
+	})
 	return take(greeting, func() (*wire.CopyPiece, error) {
 		if err := h.feed.letSearchesPass(ctx); err != nil {
 			return nil, err
@@ -241,13 +245,39 @@ func (h *host) openCopy(ctx context.Context, twin *wire.Node, req *wire.CopyRequ
 	})
 }
 
+// whileQuick calls giveUp once a twin has been silent, or very slow, for too long. Only the time that is spent waiting for it counts.
+func whileQuick(next pieces, giveUp func()) pieces {
+	patience := copySilence
+	return func() (*wire.CopyPiece, error) {
+		began := time.Now()
+		defer time.AfterFunc(patience, giveUp).Stop()
+		piece, err := next()
+		earned := time.Duration(len(piece.GetData())) * time.Second / slowestCopy
+		patience = min(copySilence, patience-time.Since(began)+earned)
+		return piece, err
+	}
+}
+
+// stalledTwins has, by their names, when processes last stalled a copy. The zero value has none.
+type stalledTwins struct{ since sync.Map }
+
+func (s *stalledTwins) add(name string) { s.since.Store(name, time.Now()) }
+
+func (s *stalledTwins) has(name string) bool {
+	since, found := s.since.Load(name)
+	return found && time.Since(since.(time.Time)) < stalledFor
+}
+
 func (r *restorer) copyFrom(twin *wire.Node, req *wire.CopyRequest) error {
 	if err := r.feed.copies.Acquire(r.ctx, 1); err != nil {
 		return err
 	}
 	defer r.feed.copies.Release(1)
+	if r.feed.stalledTwins.has(twin.Name) {
+		return errDeclined
+	}
 	return r.openCopy(r.ctx, twin, req, func(greeting *wire.CopyPiece, next pieces) error {
-		release, err := r.claimFolder(room.Copies, greeting.Size, greeting.Size)
+		release, err := r.claimFolder(room.Copies, folderSize{greeting.Size, greeting.Size, 0})
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -105,4 +107,27 @@ func TestAPieceOfACopyWaitsWhileSearchesHaveTheCores(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.False(t, sched.Process.ExpectsRequests())
 	})
+}
+
+func TestATwinThatIsSilentOrVerySlowIsGivenUp(t *testing.T) {
+	for pause, wantsMore := range map[time.Duration]bool{time.Second / 2: true, copySilence - time.Second: false, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, giveUp := context.WithCancel(t.Context())
+			defer giveUp()
+			next := whileQuick(func() (*wire.CopyPiece, error) {
+				wait.Sleep(ctx, pause)
+				return &wire.CopyPiece{Data: make([]byte, slowestCopy)}, ctx.Err()
+			}, giveUp)
+			for began := time.Now(); ctx.Err() == nil && time.Since(began) < 2*copySilence; {
+				_, _ = next()
+			}
+			require.Equal(t, wantsMore, ctx.Err() == nil, pause)
+		})
+	}
+}
+
+func TestATwinThatHasStalledOneCopyIsAskedForNoOther(t *testing.T) {
+	r := &restorer{host: newTestHost(t)}
+	r.feed.stalledTwins.add("twin")
+	require.ErrorIs(t, r.copyFrom(&wire.Node{Name: "twin"}, &wire.CopyRequest{}), errDeclined)
 }

@@ -34,7 +34,8 @@ type feed struct {
 	table    *access.Table
 	cache    *access.Cache
 	// advanced fires when the table has.
-	advanced wait.Signal
+	advanced     wait.Signal
+	stalledTwins stalledTwins
 
 	mu      sync.Mutex
 	members map[*replica]bool

@@ -119,7 +119,7 @@ func (r *restorer) cutParent(kept *wire.GetCheckpointsResponse) bool {
 	}
 	defer r.feed.cuts.Release(1)
 	size := parent.engine.Stats().IndexBytes / 2
-	giveBack, err := r.claimFolder(room.Splits, size, size)
+	giveBack, err := r.claimFolder(room.Splits, folderSize{size, size, 0})
 	if err != nil {
 		return false
 	}

@@ -81,10 +81,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		changed := n.progress.Next()
 		report := n.emptyReport()
 		report.ChargedUs, report.BusyUs = n.speed.read()
-		report.FreeBytes, report.BuildingBytes = n.freeBytes(), n.disk.Load().building
-		for _, waiting := range n.account.Waits(time.Now()) {
-			report.RoomWaits = append(report.RoomWaits, &wire.RoomWait{Work: string(waiting.Work), Bytes: uint64(waiting.Bytes)})
-		}
+		n.describeDisk(report)
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
 			if h.shortage.hasLasted(lastingShortage) {

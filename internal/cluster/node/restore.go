@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -200,11 +201,24 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 
 // claimFor claims the room to restore a checkpoint, or to cut a half out of it.
 func (r *restorer) claimFor(c *wire.Checkpoint, isSeed bool) (release func(), err error) {
-	_, size := sizeOf(c)
-	if isSeed {
-		return r.claimFolder(room.Splits, size/2, size+size/2)
+	var fetched, own uint64
+	spares := r.spares()
+	for _, file := range c.Files {
+		holder := slices.IndexFunc(spares, func(folder string) bool {
+			_, err := os.Lstat(filepath.Join(folder, file.Name))
+			return err == nil
+		})
+		switch { // A spare's file is only linked.
+		case holder < 0:
+			fetched += file.Size
+		case spares[holder] == r.dir:
+			own += file.Size
+		}
 	}
-	return r.claimFolder(room.Copies, size, size)
+	if _, size := sizeOf(c); isSeed {
+		return r.claimFolder(room.Splits, folderSize{size / 2, fetched + size/2, own})
+	}
+	return r.claimFolder(room.Copies, folderSize{fetched + own, fetched, own})
 }
 
 func sizeOf(c *wire.Checkpoint) (parts, bytes uint64) {

@@ -184,24 +184,27 @@ func (r *replica) seekRoom() {
 	}
 }
 
-// claimFolder claims the room for a folder of some size that is to replace the host's, and that takes peak bytes on its way.
+// folderSize is what a new folder takes in the end, what is written on its way, and what it shares with the old one.
+type folderSize struct{ final, peak, shared uint64 }
+
+// claimFolder claims the room for a folder that is to replace the host's.
 // If there is no room for both, and other replicas have all that the old one may have, the old one goes first.
-func (h *host) claimFolder(work room.Work, size, peak uint64) (release func(), err error) {
+func (h *host) claimFolder(work room.Work, size folderSize) (release func(), err error) {
 	old := int64(folderBytes(h.dir))
-	need := room.Need{Work: work, Peak: int64(peak), Lasting: int64(size) - old}
+	need := room.Need{Work: work, Peak: int64(size.peak), Lasting: int64(size.final) - old}
 	release, err = h.claim(h.ctx, need)
 	if !durable.IsFull(err) {
 		return release, err
 	}
-	gain := old + int64(folderBytes(aside.Rescued(h.dir)))
+	gain := old - int64(size.shared) + int64(folderBytes(aside.Rescued(h.dir)))
 	wouldFit := h.feed.account.Lacking(room.Need{Peak: need.Peak}) <= gain && (!h.feed.cutsIntoReserve(need.Lasting) || h.twinWithRoom(h.ctx) == nil)
-	if gain == 0 || !wouldFit {
+	if gain <= 0 || !wouldFit {
 		return nil, err
 	}
 	if kept := h.dropOwnFolders(); kept != nil {
 		return nil, errors.Join(err, kept)
 	}
-	need.Lasting = 0 // The books have yet to show what has gone.
+	need.Peak, need.Lasting = need.Peak+int64(size.shared), 0 // The books have yet to show what has gone.
 	return h.claim(h.ctx, need)
 }
 

@@ -7,14 +7,18 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/room"
+	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -24,6 +28,8 @@ const (
 	spaceEvery, ownersRest = time.Second, 50
 	// largestOwners of each replica are reported.
 	largestOwners = 16
+	// A disk is crowded only while under one part in leastFreePart is spare.
+	leastFreePart = 3
 	// twinWaits is how long a replica drops what is dead for the sake of a twin that lacks room.
 	twinWaits = time.Minute
 )
@@ -41,8 +47,10 @@ type space struct {
 type diskState struct {
 	isCrowded bool
 	free      uint64
-	// building is as in wire.NodeReport.
-	building map[uint32]uint64
+	// These are as in wire.NodeReport.
+	building       map[uint32]uint64
+	setAside       uint64
+	loopbackDevice *uint64
 }
 
 // diskSpace returns the free and the whole space of a folder's disk.
@@ -67,7 +75,7 @@ type crowding struct {
 }
 
 func (c *crowding) follow(spare int64, total, held uint64) {
-	const leastFreePart, mostFreePerHeld, widestMargin = 3, 16, 0.25
+	const mostFreePerHeld, widestMargin = 16, 0.25
 	if c.margin == 0 {
 		c.margin = widestMargin * (1 - rand.Float64())
 	}
@@ -120,8 +128,32 @@ func (f *feed) audit(crowded *crowding) *room.Books {
 		free = min(free, again) // A file that went meanwhile may have been counted as passing.
 	}
 	books.Free = int64(free)
-	f.disk.Store(&diskState{crowded.isCrowded, free, building})
+	found := &diskState{isCrowded: crowded.isCrowded, free: free, building: building, loopbackDevice: f.loopbackDevice()}
+	if crowded.isCrowded || books.Free < int64(total)/leastFreePart { // It may hold no replica, for want of that room.
+		found.setAside = f.setAsideBytes()
+	}
+	f.disk.Store(found)
 	return books
+}
+
+// loopbackDevice lets the leader count the processes of `spur up` as one disk, though each names a machine of its own.
+func (n *Node) loopbackDevice() *uint64 {
+	var folder syscall.Stat_t
+	address, err := netip.ParseAddrPort(n.Self.GetAddress())
+	if err != nil || !address.Addr().IsLoopback() || syscall.Stat(n.Dir, &folder) != nil {
+		return nil
+	}
+	return new(uint64(folder.Dev)) //nolint:unconvert // It has another type on macOS.
+}
+
+// setAsideBytes returns what removing the folders that were set aside would free.
+func (n *Node) setAsideBytes() (size uint64) {
+	for number := range roaring.Values(shardsIn(filepath.Join(n.Dir, aside.Folder))) {
+		for _, folder := range aside.Places(n.shardDir(number)) {
+			size += unsharedBytes(folder)
+		}
+	}
+	return size
 }
 
 func (r *replica) audit(isCrowded bool) room.Replica {
@@ -190,16 +222,19 @@ func (r *replica) findOwners() error {
 	return nil
 }
 
-// freeBytes returns the free space of the process's disk, or nil if it can't be read. That of a crowded disk is
-// from the moment that its folders were measured, since a merge moves bytes from the one figure to the other.
-func (n *Node) freeBytes() *uint64 {
-	if audited := n.disk.Load(); audited.isCrowded {
-		return &audited.free
+// describeDisk completes a report. The free space of a crowded disk is from the moment that
+// its folders were measured, since a merge moves bytes from the one figure to the other.
+func (n *Node) describeDisk(report *wire.NodeReport) {
+	audited := n.disk.Load()
+	if audited.isCrowded {
+		report.FreeBytes = &audited.free
+	} else if free, _, err := diskSpace(n.Dir); err == nil {
+		report.FreeBytes = &free
 	}
-	if free, _, err := diskSpace(n.Dir); err == nil {
-		return &free
+	report.BuildingBytes, report.SetAsideBytes, report.LoopbackDevice = audited.building, audited.setAside, audited.loopbackDevice
+	for _, waiting := range n.account.Waits(time.Now()) {
+		report.RoomWaits = append(report.RoomWaits, &wire.RoomWait{Work: string(waiting.Work), Bytes: uint64(waiting.Bytes)})
 	}
-	return nil
 }
 
 func (n *Node) openReplicas() iter.Seq[*replica] {

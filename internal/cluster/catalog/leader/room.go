@@ -48,7 +48,7 @@ func (u *usage) isBusy() bool { return u.restoring >= maxRestores }
 // mayTake reports whether a node may be given a replica of a shard, once it isn't busy. In a move, leaving is the node that gives it up.
 func (p *planner) mayTake(n *node, shard uint32, leaving *node) bool {
 	// A lost process doesn't bar its machine's others.
-	isRival := func(other *node) bool { return other.disk == n.disk && !p.survey.lost(other) }
+	isRival := func(other *node) bool { return other.logged.Machine == n.logged.Machine && !p.survey.lost(other) }
 	return !slices.ContainsFunc(p.nodesOf(shard), isRival) && p.zoneAllows(n, shard, leaving) && p.takesMore(n)
 }
 

@@ -49,10 +49,12 @@ type node struct {
 	hindrance
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
-	// building, withoutRoom and roomWaits are as in its report.
-	building    map[uint32]uint64
-	withoutRoom []uint32
-	roomWaits   []*wire.RoomWait
+	// These five are as in its report.
+	loopbackDevice *uint64
+	setAsideBytes  uint64
+	building       map[uint32]uint64
+	withoutRoom    []uint32
+	roomWaits      []*wire.RoomWait
 	// chargedUs and busyUs are as in its report.
 	chargedUs, busyUs uint64
 	// usage is worked out anew for each round of placement.
@@ -103,6 +105,7 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n.reported, n.heard, n.version, n.format = report.Node, now, report.Version, report.Format
 	n.started = report.Started
 	n.excused, n.freeBytes = 0, report.FreeBytes
+	n.loopbackDevice, n.setAsideBytes = report.LoopbackDevice, report.SetAsideBytes
 	n.building, n.withoutRoom, n.roomWaits = report.BuildingBytes, report.WithoutRoom, report.RoomWaits
 	n.chargedUs, n.busyUs = report.ChargedUs, report.BusyUs
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
@@ -255,7 +258,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: heard.version, Format: heard.format, ChargedUs: heard.chargedUs, BusyUs: heard.busyUs}
 		byNode[n.Name].Unreached, byNode[n.Name].Started = heard.unreached, heard.started
 		if !n.Down {
-			byNode[n.Name].RoomWaits = heard.roomWaits
+			byNode[n.Name].RoomWaits, byNode[n.Name].SetAsideBytes = heard.roomWaits, heard.setAsideBytes
 		}
 	}
 	for shard, nodes := range l.roster.placed.All() {

@@ -69,15 +69,15 @@ func (p *planner) balance() {
 	byLoad := slices.Clone(p.hosts)
 	slices.SortStableFunc(byLoad, func(a, b *node) int { return cmp.Compare(a.fullness(1), b.fullness(1)) })
 	fullest := p.fullestDonor()
-	unfilled := map[string][]*disk{} // by zone
+	unfilled := map[string][]string{} // machines, by zone
 	for _, to := range byLoad {
 		zone := to.logged.Zone
-		if len(unfilled[zone]) == maxUnfilled || slices.Contains(unfilled[zone], to.disk) {
+		if len(unfilled[zone]) == maxUnfilled || slices.Contains(unfilled[zone], to.logged.Machine) {
 			continue
 		}
 		for len(p.changes) < maxMoves && fullest != nil && isFuller(fullest, to, 1) && !to.isBusy() && p.takesMore(to) {
 			if !p.fill(to) {
-				unfilled[zone] = append(unfilled[zone], to.disk)
+				unfilled[zone] = append(unfilled[zone], to.logged.Machine)
 				break
 			}
 			fullest = p.fullestDonor()
@@ -93,14 +93,14 @@ func (p *planner) balance() {
 
 // evenEachMachine moves replicas between the processes of one machine. Nothing else can fill a process whose machine has every shard.
 func (p *planner) evenEachMachine() {
-	fullest := map[*disk]*node{}
+	fullest := map[string]*node{}
 	for _, n := range p.open {
-		if other := fullest[n.disk]; other == nil || n.fullness(0) > other.fullness(0) {
-			fullest[n.disk] = n
+		if other := fullest[n.logged.Machine]; other == nil || n.fullness(0) > other.fullness(0) {
+			fullest[n.logged.Machine] = n
 		}
 	}
 	for _, to := range p.hosts {
-		from := fullest[to.disk]
+		from := fullest[to.logged.Machine]
 		for _, shard := range slices.Backward(from.held) {
 			if len(p.changes) >= maxMoves || to.isBusy() || !p.takesMore(to) {
 				break

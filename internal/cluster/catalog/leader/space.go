@@ -23,7 +23,7 @@ type Space struct {
 	Holdings map[uint32]float64
 }
 
-// disk is the leader's account of one machine, whose processes are taken to share their free space. Pushes, refilings, new replicas and splits all draw on it.
+// disk is the leader's account of one disk. Pushes, refilings, new replicas and splits all draw on it.
 type disk struct {
 	room.Books
 	// isKnown says that a process which is up has reported the free space.
@@ -34,9 +34,22 @@ type disk struct {
 	share, largest float64
 }
 
-// disks is the account of every machine.
+// diskName names a disk. The processes of a machine are taken to share one, unless they can tell.
+type diskName struct {
+	machine        string
+	loopbackDevice uint64
+}
+
+func (n *node) diskName() diskName {
+	if n.loopbackDevice != nil {
+		return diskName{loopbackDevice: *n.loopbackDevice}
+	}
+	return diskName{machine: n.logged.GetMachine()}
+}
+
+// disks is the account of every disk.
 type disks struct {
-	byMachine map[string]*disk
+	byName map[diskName]*disk
 	// replicaBytes is the size of the largest replica, and bytesPerShare that of a replica of all hashes. Hashing fills all about evenly.
 	replicaBytes  int64
 	bytesPerShare float64
@@ -44,11 +57,11 @@ type disks struct {
 
 // disks works the account out from the last reports.
 func (s *survey) disks() disks {
-	all := disks{byMachine: make(map[string]*disk, len(s.roster.layout.GetNodes()))}
+	all := disks{byName: make(map[diskName]*disk, len(s.roster.layout.GetNodes()))}
 	for _, logged := range s.roster.layout.GetNodes() {
 		n := s.roster.nodes[logged.Name]
-		if all.byMachine[logged.Machine] == nil {
-			all.byMachine[logged.Machine] = &disk{}
+		if all.of(n) == nil {
+			all.byName[n.diskName()] = &disk{}
 		}
 		if d := all.of(n); n.freeBytes != nil && !s.isDown(n) && (!d.isKnown || int64(*n.freeBytes) < d.Free) {
 			d.isKnown, d.Free = true, int64(*n.freeBytes)
@@ -83,7 +96,7 @@ func (s *survey) largestShare() float64 {
 	return largest
 }
 
-func (all disks) of(n *node) *disk { return all.byMachine[n.logged.GetMachine()] }
+func (all disks) of(n *node) *disk { return all.byName[n.diskName()] }
 
 func booksOf(r *wire.ReplicaReport) room.Replica {
 	return room.Replica{Passing: int64(r.PassingBytes), Unwritten: int64(r.UnwrittenBytes), Merge: int64(r.MergeBytes), Refiling: int64(r.RefilingBytes)}
@@ -101,21 +114,20 @@ func (l *Leader) Space(now time.Time, meta *wire.Meta) Space {
 	s := &survey{Leader: l, now: now, meta: meta, stalled: l.markBefore(now, stalledAfter).head}
 	disks := s.disks()
 	space, sampled := Space{Room: math.Inf(1), RefilingReserve: math.Inf(1), Holdings: map[uint32]float64{}}, 0.0
-	for shard, nodes := range l.roster.placed.All() {
-		best := s.roomiest(disks, shard)
+	var tightest uint32
+	for shard := range l.roster.placed.Span().All() {
+		best, share := s.roomiest(disks, shard), l.roster.placed.Span().RangeOf(shard).Share()
 		if best == nil {
 			continue
 		}
-		space.Room, space.RefilingReserve = min(space.Room, disks.of(best).room()), min(space.RefilingReserve, disks.of(best).refilingReserve())
-		space.BytesPerRow += float64(best.replicas[shard].GetBytesPerRow()) * l.roster.placed.Span().RangeOf(shard).Share()
-		var holdings *wire.Holdings
-		for _, n := range nodes {
-			if own := n.replicas[shard].GetHoldings(); own != nil && !s.isDown(n) && (holdings == nil || n == best) {
-				holdings = own
-			}
+		if room := disks.of(best).room(); room < space.Room || room == space.Room && s.density(shard) > s.density(tightest) {
+			space.Room, tightest = room, shard
 		}
+		space.RefilingReserve = min(space.RefilingReserve, disks.of(best).refilingReserve())
+		space.BytesPerRow += float64(best.replicas[shard].GetBytesPerRow()) * share
+		holdings := s.holdingsOf(shard)
 		if holdings != nil {
-			sampled += l.roster.placed.Span().RangeOf(shard).Share()
+			sampled += share
 		}
 		for owner, bytes := range holdings.GetByOwner() {
 			space.Holdings[owner] += float64(bytes)
@@ -124,7 +136,31 @@ func (l *Leader) Space(now time.Time, meta *wire.Meta) Space {
 	for owner := range space.Holdings {
 		space.Holdings[owner] /= sampled
 	}
+	// An owner whose files were chosen to fall on one shard takes the room as if it had as much on each.
+	for owner, bytes := range s.holdingsOf(tightest).GetByOwner() {
+		space.Holdings[owner] = max(space.Holdings[owner], float64(bytes)/l.roster.placed.Span().RangeOf(tightest).Share())
+	}
 	return space
+}
+
+// density returns the size of a shard's largest replica, for each share of the hashes.
+func (s *survey) density(shard uint32) (bytes float64) {
+	for _, n := range s.roster.placed.At(shard) {
+		bytes = max(bytes, float64(n.replicas[shard].GetIndexBytes())/s.roster.placed.Span().RangeOf(shard).Share())
+	}
+	return bytes
+}
+
+// holdingsOf returns those of the newest replica of a shard that has any, or nil. One that is behind may still have what was deleted.
+func (s *survey) holdingsOf(shard uint32) *wire.Holdings {
+	var newest *wire.ReplicaReport
+	for _, n := range s.roster.placed.At(shard) {
+		replica := n.replicas[shard]
+		if replica.GetHoldings() != nil && s.readiness(n, shard) >= lagging && (newest == nil || replica.Applied > newest.Applied) {
+			newest = replica
+		}
+	}
+	return newest.GetHoldings()
 }
 
 // roomiest returns the process that a shard's room goes by, or nil if none that is up has told its free space.

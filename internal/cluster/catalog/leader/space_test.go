@@ -2,6 +2,7 @@ package leader
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -123,4 +124,31 @@ func TestAReplicaThatIsBeingBuiltCountsOnce(t *testing.T) {
 		})
 		require.EqualValues(t, 200, space.Room)
 	}
+}
+
+func TestProcessesThatShareADiskShareItsRoom(t *testing.T) {
+	f := newFarm(t, 2, 2)
+	f.add(1, 1)
+	f.settle(2)
+	space := f.withFree(map[string]uint64{"m0": 1000, "m1": 1000}, func(report *wire.NodeReport) { report.LoopbackDevice = new(uint64(7)) })
+	require.EqualValues(t, 400, space.Room, "each byte is written twice, and half a byte more is for the larger merge")
+	f.settle(2)
+}
+
+func TestAnOwnerWhoFillsOneShardHoldsAsMuchAsIfItFilledAll(t *testing.T) {
+	f := newFarm(t, 8, 1)
+	f.add(1, 1)
+	f.settle(1)
+	const filled = 5
+	free := map[string]uint64{"m0": 9000, "m1": 9000}
+	free[strings.TrimSuffix(f.layout.Placements[filled].Nodes[0], "-0")] -= 1000
+	space := f.withFree(free, func(report *wire.NodeReport) {
+		for _, replica := range report.Replicas {
+			replica.IndexBytes, replica.Holdings = 100, &wire.Holdings{ByOwner: map[uint32]uint64{1: 100}}
+			if replica.Shard == filled {
+				replica.IndexBytes, replica.Holdings.ByOwner[2] = 1100, 1000
+			}
+		}
+	})
+	require.Equal(t, map[uint32]float64{1: 800, 2: 8000}, space.Holdings)
 }
