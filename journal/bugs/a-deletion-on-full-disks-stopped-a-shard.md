@@ -6,6 +6,8 @@
 
 **Fix.** One function now places every run of a step or of a push that mostly deletes. If the disk takes nothing, it builds the run in memory, while all of a replica's runs there have under 128 MiB. A merge inside a step is left out if it can't be written.
 
-**Cost.** Up to that memory. If other data has taken the reserve too, a deletion of over about a million files on one shard still waits for room, and no deleted bytes return until a merge fits.
+The seeded test on small disks then found a deadlock, in one seed of 39. Merges had dropped everything, but their inputs go only after a save, and the save had no room for a few kilobytes. Now a merge that drops dead bytes may build its output in memory too, and a save that has no room first removes the replaced files, if they make enough.
 
-**Tests.** `TestAFullDiskStopsNoDeletionAndNoChangeOfAccess`, `TestAStepWaitsForTheDiskOnceRunsFillTheirMemory`.
+**Cost.** Up to that memory. If other data has taken the reserve too, a deletion of over about a million files on one shard still waits for room, and so does a merge that would keep over 32 MiB of content. A crash between that removal and the save leaves a folder that must be restored.
+
+**Tests.** `TestAFullDiskStopsNoDeletionAndNoChangeOfAccess`, `TestAStepWaitsForTheDiskOnceRunsFillTheirMemory`, `TestADeletionGivesItsRoomBackOnADiskThatIsFullToTheLastByte`.

@@ -86,6 +86,16 @@ func (set fileSet) written() (files []disk.Stored) {
 	return files
 }
 
+// bytes returns what the files take on a disk, in whole pages.
+func (set fileSet) bytes() (total int64) {
+	for _, f := range set {
+		for _, file := range f.files {
+			total += disk.PagesIn(file.Checksums.Size()) * disk.PageSize
+		}
+	}
+	return total
+}
+
 func (set fileSet) names() (names []string) {
 	for _, file := range set.written() {
 		names = append(names, filepath.Base(file.Path.Name))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/room"
@@ -104,12 +105,12 @@ func TestAFullDiskStopsNoDeletionAndNoChangeOfAccess(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, free := worldWithFullDisk(t)
-			disk := w.shards[0].Folder.dir.Disk.FS.(*disktest.FS)
-			refuse := disk.BeforeChange
+			fs := w.shards[0].Folder.dir.Disk.FS.(*disktest.FS)
+			refuse := fs.BeforeChange
 			free()
 			w.push(1, files)
 			w.settle(w.shards[0])
-			disk.BeforeChange = refuse
+			fs.BeforeChange = refuse
 			c.change(w)
 			require.Len(t, w.find("alpha path:src/7999", admin), c.left)
 			free()
@@ -187,4 +188,77 @@ func TestAnUpgradeWithRoomForOneCopyOfASegmentWritesOnlyOne(t *testing.T) {
 			w.check(all(w.now(source)), admin)
 		}
 	}
+}
+
+// fullDisk takes no more bytes than have been removed from it since it filled.
+type fullDisk struct {
+	disk.FS
+	// free is nil until then.
+	free *int64
+}
+
+func (f *fullDisk) Remove(name string) error {
+	if file, err := f.Open(name); err == nil && f.free != nil {
+		size, _ := file.Size()
+		*f.free += size
+		_ = file.Close()
+	}
+	return f.FS.Remove(name)
+}
+
+func (f *fullDisk) Create(name string) (disk.WriteFile, error) {
+	file, err := f.FS.Create(name)
+	return fullDiskFile{file, f}, err
+}
+
+type fullDiskFile struct {
+	disk.WriteFile
+	on *fullDisk
+}
+
+func (f fullDiskFile) Write(data []byte) (int, error) {
+	if free := f.on.free; free != nil {
+		if *free < int64(len(data)) {
+			return 0, syscall.ENOSPC
+		}
+		*free -= int64(len(data))
+	}
+	return f.WriteFile.Write(data)
+}
+
+func TestADeletionGivesItsRoomBackOnADiskThatIsFullToTheLastByte(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	w, fs := newWorld(t, 1), &fullDisk{FS: disktest.New()}
+	dir := (&disk.Disk{FS: fs, Cache: disk.NewCache(1 << 20)}).Path("/shard")
+	s, err := OpenAt(dir, w.table)
+	require.NoError(t, err)
+	defer s.Close()
+	s.clock.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
+	w.shards[0] = s
+	w.catchUp(s, 0)
+	w.push(1, numbered(20, "alpha"))
+	w.push(2, numbered(9000, "beta"))
+	w.settle(s)
+	require.NoError(t, s.Folder.saveNow())
+	before := s.Folder.DiskBytes()
+
+	fs.free = new(int64)
+	w.setWord(2, 0)
+	w.expire()
+	for range 20 {
+		w.clock.Add(int64(maxSegmentSweep))
+		if _, err := s.Maintain(t.Context()); err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			require.NoError(t, s.Folder.saveNow())
+		}
+	}
+	require.NoError(t, s.Folder.saveNow())
+	require.Greater(t, *fs.free, int64(before)*9/10)
+	require.NoError(t, s.Close())
+	reopened, err := OpenAt(dir, w.table)
+	require.NoError(t, err)
+	defer reopened.Close()
+	w.shards[0] = reopened
+	w.check(all(w.now("alpha OR beta")), admin)
 }

@@ -11,10 +11,12 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/tiering"
+	"github.com/spur-search/spur/internal/store/durable"
 )
 
 // merger makes the jobs that rewrite a shard's parts, and those that find out what is worth rewriting.
@@ -155,7 +157,8 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
 	// Past BufferedText it gets an index, and no later merge would be due to take it out of memory.
 	large := textBytes(inputs) > min(output.unindexedLimit, segment.BufferedText) || docCount(inputs) > segment.BufferedDocs || slices.ContainsFunc(inputs, isIndexedFile)
-	return m.claim(parts, costOfContents(inputs, output), func(ctx context.Context, snap snapshot) error {
+	cost := costOfContents(inputs, output)
+	return m.claim(parts, cost, func(ctx context.Context, snap snapshot) error {
 		sources := reindexer{maker: m.maker, done: &m.reindexed, segments: segments}
 		defer sources.close()
 		if output.asksTwins {
@@ -178,6 +181,10 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 			at := m.maker.mergedPlace(parts, large, output.quiet)
 			at.ofHugePush = output.ofHugePush
 			seg, err := segment.Merge(ctx, at.target(segmentExt), sources.inputs(), order)
+			if durable.IsFull(err) && cost.reclaims && snap.unwritten+cost.disk.Peak <= m.policy.maxUnwritten() {
+				at.onDisk = false // The next save can then free the inputs' room.
+				seg, err = segment.Merge(ctx, disk.InMemory, sources.inputs(), order)
+			}
 			if err != nil {
 				return err
 			}

@@ -108,11 +108,15 @@ func bytesInMemory(runs []run) (bytes int64) {
 	return bytes
 }
 
+func (m *partMaker) fitsInMemory(runBytes int64) bool {
+	m.state.mu.Lock()
+	defer m.state.mu.Unlock()
+	return m.state.current.runsInMemory+runBytes <= maxRunsInMemory
+}
+
 // makeRun builds a run of about so many bytes, on disk if it is large. The runs in memory never pass maxRunsInMemory.
 func (m *partMaker) makeRun(size int64, isLarge bool, allowed allowance, build func(base disk.Path) (*locations.Run, error)) (run, error) {
-	m.state.mu.Lock()
-	fitsInMemory := m.state.current.runsInMemory+allowed.held+size <= maxRunsInMemory
-	m.state.mu.Unlock()
+	fitsInMemory := m.fitsInMemory(allowed.held + size)
 	at := m.newPlace(isLarge || !fitsInMemory)
 	built, err := build(at.target(""))
 	if isFailedWrite(err) && allowed.evenIfFull && fitsInMemory {
@@ -152,6 +156,7 @@ func (m *partMaker) buildRuns(ctx context.Context, events []locations.Event, all
 	return built, nil
 }
 
+// mergeRuns makes its run in memory if the disk is full and the merge drops dead events. The next save can then free the inputs' room.
 func (m *partMaker) mergeRuns(ctx context.Context, inputs []run, horizon uint64, oldest, quiet bool) (run, error) {
 	var size int64
 	for _, r := range inputs {
@@ -160,6 +165,10 @@ func (m *partMaker) mergeRuns(ctx context.Context, inputs []run, horizon uint64,
 	isLargeFile := func(r run) bool { return r.onDisk && r.Len() > maxLooseEvents }
 	at := m.mergedPlace(partsOf(inputs), size > maxRunInMemory || slices.ContainsFunc(inputs, isLargeFile), quiet)
 	merged, err := locations.Merge(ctx, at.target(""), stackOf(inputs), horizon, oldest)
+	if durable.IsFull(err) && expired(inputs, horizon) > 0 && m.fitsInMemory(size-bytesInMemory(inputs)) {
+		at.onDisk = false
+		merged, err = locations.Merge(ctx, disk.InMemory, stackOf(inputs), horizon, oldest)
+	}
 	if err != nil {
 		return run{}, err
 	}

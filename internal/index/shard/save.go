@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/store/durable"
 )
 
 // The manifest with the highest number is the folder's state. Its random part keeps
@@ -53,7 +54,7 @@ func (d *Folder) Save(ctx context.Context) (saved *Saved, err error) {
 		defer snap.Release()
 		if bytes.Equal(manifestBody(next.data), manifestBody(d.lastSave.data)) {
 			next.files.drop()
-		} else if err := d.store(ctx, snap, next); err != nil {
+		} else if err := d.storeEvenIfFull(ctx, snap, next); err != nil {
 			next.files.drop()
 			return err
 		} else {
@@ -101,6 +102,36 @@ func (d *Folder) cut() (snapshot, *manifestFile, error) {
 	next := newManifestFile(number, d.dir.Join(name), data, snap.version)
 	next.files.hold()
 	return snap, next, nil
+}
+
+// storeEvenIfFull gets a full disk out of a deadlock: what merges have replaced goes only after a save, and the save has no room until it goes.
+//
+// It removes those files first if they make enough room. A crash just then leaves a damaged folder, whose content is all
+// in the store and the log. Nothing else could ever give that room back.
+func (d *Folder) storeEvenIfFull(ctx context.Context, snap snapshot, m *manifestFile) error {
+	err := d.store(ctx, snap, m)
+	if !durable.IsFull(err) || len(d.lastSave.files) == 0 {
+		return err
+	}
+	var kept, replaced, unwritten fileSet
+	for _, f := range d.lastSave.parts() {
+		if slices.Contains(m.files, f) {
+			kept = append(kept, f)
+		} else {
+			replaced = append(replaced, f)
+		}
+	}
+	for _, f := range m.parts() {
+		if !f.written.Load() {
+			unwritten = append(unwritten, f)
+		}
+	}
+	if replaced.bytes() <= unwritten.bytes()+int64(len(m.data))+disk.PageSize {
+		return err
+	}
+	d.lastSave.files = append(kept, d.lastSave.files[len(d.lastSave.files)-1])
+	replaced.drop()
+	return d.store(ctx, snap, m)
 }
 
 // store writes the parts that are only in memory, and then the manifest. The state
