@@ -199,6 +199,8 @@ type Machine struct {
 	Serving int `json:"serving"`
 	// WaitsForRoom has the work that its disk has no room for.
 	WaitsForRoom []RoomWait `json:"waits_for_room,omitempty"`
+	// SetAsideBytes is what its folders in set-aside take, if its disk is short of room. Only an operator removes them.
+	SetAsideBytes int64 `json:"set_aside_bytes,omitzero"`
 }
 
 // RoomWait is work that a shard process holds back until its disk has more free space.

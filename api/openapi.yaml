@@ -1668,6 +1668,7 @@ components:
       properties:
         unreachable: {type: boolean, description: "It reports, and its gateway can't call it."}
         waits_for_room: {type: array, items: {$ref: "#/components/schemas/RoomWait"}}
+        set_aside_bytes: {type: integer, description: "What its folders in `set-aside` take, if its disk is short of room."}
         name: {type: string}
         machine: {type: string}
         address: {type: string}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -145,7 +146,22 @@ func describeRoom(s *api.Status) (waits []string) {
 	if len(short) > mostNamed {
 		waits = append(waits, "so does work on "+english.Plural(len(short)-mostNamed, "more process", "more processes"))
 	}
-	return waits
+	return append(waits, describeSetAside(s)...)
+}
+
+// describeSetAside names the room that only an operator can free. Those folders may have the last copy of what a repair needs.
+func describeSetAside(s *api.Status) []string {
+	holders := slices.DeleteFunc(slices.Clone(s.Machines), func(m api.Machine) bool { return m.SetAsideBytes == 0 })
+	if len(holders) == 0 {
+		return nil
+	}
+	most := slices.MaxFunc(holders, func(a, b api.Machine) int { return cmp.Compare(a.SetAsideBytes, b.SetAsideBytes) })
+	advice := "remove those folders, since no repair needs them"
+	if s.Shards.Serving < s.Shards.Total || s.Repairing > 0 || s.DamagedRepos > 0 {
+		advice = "move those folders to another disk, and keep them until every shard serves and nothing is damaged"
+	}
+	return []string{fmt.Sprintf("set-aside takes room that is needed on %s, such as %s on %s; %s",
+		english.Plural(len(holders), "process", "processes"), humanize.Bytes(uint64(most.SetAsideBytes)), most.Name, advice)}
 }
 
 // whyNoRoom explains Shards.WithoutRoom. A zone holds only its share, so free disks elsewhere may not help.

@@ -210,7 +210,7 @@ declare namespace API {
     version: string;
     log: { leader_version: string };
     shards: {
-      total: number; target: number; serving: number; replicated: number; merging: number; largest_bytes: number; advised?: number; without_room?: number;
+      total: number; target: number; serving: number; replicated: number; merging: number; largest_bytes: number; advised?: number; without_room?: number; postponed_changes?: number;
       split?: { shards: number; done: number; seconds_left: number; waits_for?: "repair" | "replicas" | "room" | "requests" | "checkpoint" };
     };
     repos: number;
@@ -234,7 +234,7 @@ declare namespace API {
     syncs?: { name: string; source: string; last_report: string; repos: number; stale_repos: number; error?: string; failing: { repo: string; error?: string }[] }[];
     etcd: { address: string; state: string }[];
     needed_hosts: { host: string; reason: string }[];
-    machines: { name: string; machine: string; address: string; version: string; up: boolean; draining: boolean; zone?: string; weight: number; shards: number; serving: number }[];
+    machines: { name: string; machine: string; address: string; version: string; up: boolean; draining: boolean; zone?: string; weight: number; shards: number; serving: number; waits_for_room?: { work: string; bytes: number }[] }[];
     zones?: { name: string; processes: number; up: number; serves_alone: number }[];
     slow_queries?: { query: string; took_ms: number; caller: string; work: { total_ms: number; slowest_process: string; slowest_ms: number } }[];
   }

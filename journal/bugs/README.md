@@ -40,6 +40,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [An upgrade stalled with the free space that it asked for](an-upgrade-stalled-for-room.md)
 - [A twin on a stalled disk kept shards missing](a-stalled-twin-kept-shards-missing.md)
 - [The room was overstated on shared and skewed disks](the-room-was-overstated-on-shared-and-skewed-disks.md)
+- [Folders that were set aside took a restore's room](set-aside-took-a-restores-room.md)
 - [A split took the room that quotas go by](a-split-took-the-quotas-room.md)
 - [A slower share put a disabled account back on the roster](a-slower-share-undid-the-roster.md)
 - [Removals waited for a rate limit that was kept for them](removals-waited-for-the-rate-limit.md)

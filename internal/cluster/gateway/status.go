@@ -96,7 +96,7 @@ func (s *Server) status(c *call) error {
 			Name: n.Node.GetName(), Machine: n.Node.GetMachine(), Address: n.Node.GetAddress(), Version: n.Version,
 			Up: !n.Node.GetDown(), Draining: n.Node.GetDraining(), Shards: int(n.Shards), Serving: int(n.Serving),
 			Unreachable: n.Unreached && !n.Node.GetDown(), Zone: n.Node.GetZone(), Weight: toThousandths(n.Node.Capacity()),
-			WaitsForRoom: roomWaitsOf(n),
+			WaitsForRoom: roomWaitsOf(n), SetAsideBytes: int64(n.SetAsideBytes),
 		})
 	}
 	return c.answer(status)

@@ -14,6 +14,7 @@ export async function statusView({ signal }) {
   const machines = status.machines.toSorted((a, b) => Number(a.up) - Number(b.up) || a.name.localeCompare(b.name, "en", { numeric: true }));
   // Shards report their own sizes, so one that is down adds nothing.
   const partly = shards.serving < shards.total;
+  const short = status.machines.filter((machine) => machine.waits_for_room);
   const atLeast = partly ? "at least " : "";
   const content = h("div", { class: "status" },
     h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", retryView)),
@@ -24,6 +25,8 @@ export async function statusView({ signal }) {
     status.audit_failing && notice("warning", "The audit log can't be written", "So this gateway refuses all reads. Its own log has the cause."),
     status.outage && notice("warning", "Over half of the machines are down", "Nothing is rebuilt meanwhile. Start them, or run spur drain for those that are gone."),
     !!shards.without_room && notice("warning", `No machine has room to rebuild ${count(shards.without_room, "shard")}`, "Start those that are down. Add machines or disk if none is."),
+    short.length > 0 && notice("warning", `Work waits for room on ${count(short.length, "disk")}, such as ${short[0].name}'s`, "Run spur status to see what would end the wait."),
+    !!shards.postponed_changes && notice("info", `New readers of ${count(shards.postponed_changes, "repository", "repositories")} wait for room`, "That takes some minutes. Add disk to avoid it."),
     status.repairing > 0 && notice("info", `Writing new checkpoints for ${count(status.repairing, "damaged copy", "damaged copies")}`),
     status.reindexing && notice("info", "Indexing an earlier release's data again", `${size(status.reindex_bytes)} is left.`),
     status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),
