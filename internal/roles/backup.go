@@ -119,7 +119,7 @@ func (b *backingUp) once(ctx context.Context, out io.Writer, config recovery.Bac
 	// Keys that can only read the store are enough for the backup itself.
 	err = archive.WriteReceipt(ctx, config.From, result.Cluster, result.AsOf)
 	if err == nil {
-		err = archive.DropOrphanReceipts(ctx, config.From, result.Cluster)
+		err = archive.EndFollowerReceipts(ctx, config.From, result.Cluster, config.To)
 	}
 	if err != nil {
 		slog.Warn("can't note this backup in the store, so the cluster's metrics won't show it", "error", err)

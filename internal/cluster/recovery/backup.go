@@ -269,7 +269,7 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	return c.trimNotes(ctx, h)
 }
 
-// retireFollower ends the alarm of a follower whose destination a single run takes over. It comes before that run prunes the increments, which are the only sign of the follower.
+// retireFollower ends the alarm of a follower whose destination a single run takes over. It goes by the increments, before that run prunes them, since the two may name the destination differently.
 func (c *copier) retireFollower(ctx context.Context, earlier archive.Listing) {
 	if c.follower != "" || c.Restore || c.moves || !slices.ContainsFunc(earlier, archive.Object.IsIncrement) {
 		return

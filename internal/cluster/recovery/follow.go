@@ -158,7 +158,7 @@ func (f *follower) round(ctx context.Context) (isBehind bool, err error) {
 		return false, err
 	}
 	// A follower with no pin has said that its keys can't write there.
-	if err := archive.WriteFollowerReceipt(ctx, f.From, f.cluster, f.h.asOf); err != nil && f.pin.isHeld() {
+	if err := archive.WriteFollowerReceipt(ctx, f.From, f.cluster, f.h.asOf, f.To); err != nil && f.pin.isHeld() {
 		return false, fmt.Errorf("the backup is current, but the cluster can't be told: %w", err)
 	}
 	return isBehind, nil

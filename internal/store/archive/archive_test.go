@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -76,4 +78,16 @@ func TestALaterVersionIsNotDamage(t *testing.T) {
 	_, err := stored(t, frame.Seal([]byte("SPURLOG\xff"), 0))
 	require.ErrorIs(t, err, release.ErrTooNew)
 	require.NotErrorIs(t, err, frame.ErrDamaged)
+}
+
+func TestASingleRunEndsTheReceiptsOfItsDestinationAndOfNone(t *testing.T) {
+	store, near, far := memstore.New(), objstore.AttachDir("/near"), objstore.AttachDir("/far")
+	require.NoError(t, archive.WriteFollowerReceipt(t.Context(), store, "c", time.Unix(1, 0), near))
+	require.NoError(t, archive.WriteFollowerReceipt(t.Context(), store, "c", time.Unix(2, 0), far))
+	require.NoError(t, archive.WriteOrphanReceipt(t.Context(), store, "c", time.Unix(3, 0)))
+	require.NoError(t, archive.EndFollowerReceipts(t.Context(), store, "c", near))
+	left, err := archive.ListReceipts(t.Context(), store, "c")
+	require.NoError(t, err)
+	require.Len(t, left, 1)
+	require.Equal(t, time.Unix(2, 0), left[0].AsOf)
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,14 +29,18 @@ func WriteReceipt(ctx context.Context, store objstore.Store, cluster string, asO
 }
 
 // WriteFollowerReceipt is WriteReceipt for a backup that follows the cluster.
-func WriteFollowerReceipt(ctx context.Context, store objstore.Store, cluster string, asOf time.Time) error {
-	return writeReceipt(ctx, store, followedLabel(cluster), asOf, magic)
+func WriteFollowerReceipt(ctx context.Context, store objstore.Store, cluster string, asOf time.Time, destination objstore.Store) error {
+	return writeReceipt(ctx, store, followedLabel(cluster), asOf, bodyFor(destination))
+}
+
+func bodyFor(destination objstore.Store) string {
+	return fmt.Sprint(magic, objstore.Fingerprint(destination))
 }
 
 // orphanBody is that of a receipt that WriteOrphanReceipt has stored.
 const orphanBody = magic + "orphan"
 
-// WriteOrphanReceipt is WriteFollowerReceipt for a follower whose source or destination is gone. So any later backup ends it.
+// WriteOrphanReceipt is the receipt of a follower whose source or destination is gone. So any later backup ends it.
 func WriteOrphanReceipt(ctx context.Context, store objstore.Store, cluster string, asOf time.Time) error {
 	return writeReceipt(ctx, store, followedLabel(cluster), asOf, orphanBody)
 }
@@ -61,11 +66,11 @@ func RetireFollower(ctx context.Context, store objstore.Store, cluster string) e
 	return err
 }
 
-// DropOrphanReceipts follows a backup that has succeeded.
-func DropOrphanReceipts(ctx context.Context, store objstore.Store, cluster string) error {
+// EndFollowerReceipts comes after a single run has succeeded. It drops those of its destination, and those that have none.
+func EndFollowerReceipts(ctx context.Context, store objstore.Store, cluster string, destination objstore.Store) error {
 	names, err := listNotes(ctx, store, followedLabel(cluster))
 	for _, name := range names {
-		if body, _ := store.Get(ctx, name, 0, -1); string(body) == orphanBody { // A live follower's may just have gone.
+		if body, _ := store.Get(ctx, name, 0, -1); string(body) == orphanBody || string(body) == bodyFor(destination) { // A live follower's may just have gone.
 			err = errors.Join(err, store.Delete(ctx, name))
 		}
 	}
