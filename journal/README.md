@@ -52,6 +52,8 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
 | [old-formats](old-formats.md) | How the log of every release still folds, with no version branch in today's rules |
 | [restarting-in-batches](restarting-in-batches.md) | Which hosts may stop together, how a restart knows that they are back, and how twins index again only once |
+| [holding-moves](holding-moves.md) | How the leader learns of a restart's batch, and which drops it holds |
+| [what-a-connection-proves](what-a-connection-proves.md) | How a process knows which process and which history it has reached, and tells a drill from a rollback |
 | [a-second-fault-in-etcd](a-second-fault-in-etcd.md) | Five members, and what three can and can't outlast |
 | [rolling-upgrades](rolling-upgrades.md) | How two releases run side by side, and how data that is too new is told from damage |
 | [moving-a-cluster](moving-a-cluster.md) | How `spur up` moves to several machines with its tokens, and the log to another etcd |

@@ -70,6 +70,8 @@ It does so after the seed, since a leader that lost its marker earlier would fin
 
 ## What is left
 
+The first was later [narrowed](bugs/a-given-up-host-and-old-disks.md), and the other two [fixed](bugs/a-recovery-counted-an-old-note.md).
+
 - A host that is given up and can't reach the store can't tell a recovery from an outage.
 - A note counts wrongly if its host's etcd is put back, and the cluster then answers writes without ever extending the archive.
 - A run in an empty folder, with no lists of hosts and no note in the store, knows of no host to wait for. Its report says that a disk may have more.

@@ -5,6 +5,24 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since b65a846a
 
+- [etcd's folders were deleted when they were put back](etcd-folders-that-were-put-back-were-deleted.md)
+- [A deletion ignored its body, and deleted everything](a-deletion-ignored-its-body.md)
+- [A follower vouched for a backup that had lost its objects](a-follower-vouched-for-an-emptied-backup.md)
+- [A follower ended for good, blocked a restore, hid a good state, or left a false alarm](a-follower-spoilt-recoveries.md)
+- [A recovery counted an old note, or waited for no host](a-recovery-counted-an-old-note.md)
+- [The status showed no repair while an adopted store lacked everything](an-adopted-store-showed-no-repair.md)
+- [A drill's machine stopped the real cluster, and a drill's catalog took it over](a-drill-stopped-or-took-over-the-cluster.md)
+- [Pods that swapped addresses stayed out of reach](pods-that-swapped-addresses-stayed-out-of-reach.md)
+- [A batch of restarts stopped both replicas of a shard, or two members of etcd](a-batch-stopped-both-replicas.md)
+- [A restart skipped hosts and reported success, or couldn't begin](a-restart-skipped-hosts-or-none.md)
+- [A replaced or emptied member of etcd never joined](an-etcd-member-never-joined.md)
+- [One stray member of etcd stopped the cluster](a-stray-etcd-member-stopped-the-cluster.md)
+- [A pod stayed pending while a zone was down, or after pods were removed](pods-stayed-pending.md)
+- [A host that was given up went on answering, and old disks revived tokens](a-given-up-host-and-old-disks.md)
+- [A recovery kept a copy's writes, or lost a returning host's](a-recovery-kept-the-wrong-writes.md)
+- [A backup's disk that had filled once stayed full](a-full-backup-stayed-full.md)
+- [Disks that hung held requests without end, and their replicas were never rebuilt](disks-that-hung-held-everything.md)
+- [An endpoint with an empty bucket kept a catalog from starting](an-empty-endpoint-stopped-a-catalog.md)
 - [An agent's token couldn't end itself](an-agents-token-could-not-end-itself.md)
 - [A principal's reader lists might never be kept](reader-lists-were-never-kept.md)
 - [A suggestion broke a glob that had a space](a-suggestion-broke-a-glob.md)

@@ -86,21 +86,31 @@ func TestAHostThatWasPausedThroughARecoveryAnswersNothing(t *testing.T) {
 	}
 }
 
+// No new cluster runs here, so nothing tells the host. One that reaches it does: see package catalog.
 func TestAHostThatMissedARecoveryAnswersNothingWithoutItsStore(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a host that missed a recovery answers from the old state while it can't reach the store", "the old state has answered")
-	s := recoverDuringPause(t, harness.Etcd, harness.Catalog)
-	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
-	each(s.paused, (*harness.Member).Resume)
-	harness.Eventually(t, "the catalog to end", func(ctx context.Context) error {
-		_, err := s.reader.Search(ctx, contract.Search{Query: "needle"})
-		require.Error(t, err, "the old state has answered a token that the recovery had ended")
-		require.Error(t, s.admin.PutRepo(ctx, "o/b", contract.Settings{}), "the old state has answered a write")
-		if s.Members(harness.Catalog)[0].Running() {
-			return errors.New("it still runs")
-		}
-		return nil
-	})
+	for name, ask := range map[string]func(context.Context, sleepers) error{
+		"a search": func(ctx context.Context, s sleepers) error {
+			_, err := s.reader.Search(ctx, contract.Search{Query: "needle"})
+			return err
+		},
+		"a write": func(ctx context.Context, s sleepers) error { return s.admin.PutRepo(ctx, "o/b", contract.Settings{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Expect(t, "a host that missed a recovery answers "+name+" while neither the store nor the new cluster reaches it", "the old state has answered")
+			s := recoverDuringPause(t, harness.Etcd, harness.Catalog)
+			require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
+			each(s.paused, (*harness.Member).Resume)
+			harness.Eventually(t, "the catalog to end", func(ctx context.Context) error {
+				require.Error(t, ask(ctx, s), "the old state has answered")
+				if s.Members(harness.Catalog)[0].Running() {
+					return errors.New("it still runs")
+				}
+				return nil
+			})
+		})
+	}
 }
 
 func TestAHostThatWasCutOffThroughARecoveryStopsOnceItReachesTheStore(t *testing.T) {

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -330,4 +332,47 @@ func TestAMarkerThatIsDamagedAlongWithTheNewestPushStopsNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAListingThatLacksTheMarkerEndsNoCatalog(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1")
+		m := c.members[0]
+		require.NoError(t, m.stop())
+		var listsNothing atomic.Bool
+		listsNothing.Store(true)
+		m.startWith(Config{
+			Dir: m.dir, Address: m.address, Log: link{m.log, m}, Store: emptyEndpoint{c.store, &listsNothing}, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
+			Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: time.Minute}, dial: m.dial, DialTables: m.dialTables,
+		})
+		time.Sleep(5 * time.Second)
+		listsNothing.Store(false)
+		c.set(&wire.SetRepo{Name: "o/b"})
+	})
+}
+
+// emptyEndpoint lists as an endpoint with an empty bucket does, and reads as all the endpoints together do.
+type emptyEndpoint struct {
+	*memstore.Store
+	listsNothing *atomic.Bool
+}
+
+func (s emptyEndpoint) ListArchive(ctx context.Context, each func(string) error) error {
+	if s.listsNothing.Load() {
+		return nil
+	}
+	return s.Store.ListArchive(ctx, each)
+}
+
+func TestAProcessWithNoReplicaTellsWhenItStarted(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		empty := &wire.NodeReport{Node: &wire.Node{Name: "spare", Machine: "spare", Address: "spare:7100"}, Started: 7}
+		for range 10 {
+			_, err := c.Report(t.Context(), &wire.Reports{Feeder: "gateway:7075", List: []*wire.NodeReport{empty}})
+			require.NoError(t, err)
+			time.Sleep(heartbeat)
+		}
+		require.EqualValues(t, 7, clusterStatus(c).Nodes[0].Started)
+	})
 }
