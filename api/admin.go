@@ -113,8 +113,9 @@ type Status struct {
 	// Batches divides all other hosts. Those of one batch, or any part of it, may be stopped together now.
 	// While replicas move and nothing holds them, each has one host.
 	Batches [][]string `json:"batches"`
-	// MovesHeld says that a HoldRequest is in force.
-	MovesHeld bool `json:"moves_held,omitempty"`
+	// MovesHeld says that a HoldRequest is in force, and Restarting has its hosts.
+	MovesHeld  bool     `json:"moves_held,omitempty"`
+	Restarting []string `json:"restarting,omitempty"`
 	// Processes lists those that run, of every role.
 	Processes []Process `json:"processes"`
 }
@@ -232,6 +233,8 @@ type DrainRequest struct {
 // HoldRequest is PUT /api/v1/cluster/hold, and its answer. For so long from now, no shard loses a replica that works, so the status's batches stay safe. Zero ends the hold.
 type HoldRequest struct {
 	Seconds int `json:"seconds"`
+	// Hosts narrows the hold to one of those batches: a replica may then go if its shard keeps one outside the batch.
+	Hosts []string `json:"hosts,omitempty"`
 }
 
 const (

@@ -1578,7 +1578,8 @@ components:
         reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. The upgrade can't be finished until then. If it skipped a release, a shard may be missing until one of its replicas is done."}
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
         replicas: {type: integer, description: How many each shard is to have.}
-        moves_held: {type: boolean, description: A restart keeps replicas where they are.}
+        moves_held: {type: boolean, description: A HoldRequest is in force.}
+        restarting: {type: array, items: {type: string}, description: Its hosts.}
         outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}
         format: {type: integer, description: "The cluster's format, which finishing an upgrade raises."}
         upgrade: {$ref: "#/components/schemas/Upgrade"}
@@ -1736,7 +1737,9 @@ components:
         waits_for: {type: string, enum: [repair, replicas, room, requests, checkpoint, upgrade], description: Absent if it only needs time.}
     HoldRequest:
       type: object
-      properties: {seconds: {type: integer, minimum: 0, maximum: 86400, description: "From now, in place of any earlier hold. Zero ends it."}}
+      properties:
+        seconds: {type: integer, minimum: 0, maximum: 86400, description: "From now, in place of any earlier hold. Zero ends it."}
+        hosts: {type: array, items: {type: string}, description: "The batch that is out. A replica may then go if its shard keeps one outside it."}
     DrainRequest:
       type: object
       properties: {draining: {type: boolean, default: true}}

@@ -68,8 +68,10 @@ func printStatus(w io.Writer, s *api.Status, untrusted []string, all bool) error
 	for _, zone := range s.Zones {
 		table.row("zone", describeZone(zone))
 	}
-	if s.MovesHeld {
-		table.row("restart", "replicas stay where they are until `spur restart` ends, or has been idle for twice its --timeout")
+	if len(s.Restarting) > 0 {
+		table.row("restart", "each shard keeps a replica outside "+strings.Join(s.Restarting, " ")+", until `spur restart` goes on, or has been idle for twice its --timeout")
+	} else if s.MovesHeld {
+		table.row("restart", "no replica is dropped while a batch is being chosen")
 	}
 	if s.Outage {
 		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")

@@ -99,10 +99,10 @@ func restarting(cmd *cobra.Command, run func(*cobra.Command, *rolling.Restart, [
 			defer c.CloseIdleConnections() // So a load balancer gives each gateway its turn.
 			return c.Status(ctx)
 		}
-		config.HoldMoves = func(ctx context.Context, hold time.Duration) error {
+		config.HoldMoves = func(ctx context.Context, hold time.Duration, hosts []string) error {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
-			return c.HoldMoves(ctx, api.HoldRequest{Seconds: int(hold.Seconds())})
+			return c.HoldMoves(ctx, api.HoldRequest{Seconds: int(hold.Seconds()), Hosts: hosts})
 		}
 		restart, err := rolling.Open(config)
 		if err != nil {

@@ -26,6 +26,8 @@ const (
 	poll = 500 * time.Millisecond
 	// complainEvery spaces out the lines that say what a restart waits for.
 	complainEvery = 10 * time.Second
+	// holdToChoose outlasts a status and the request that follows it.
+	holdToChoose = time.Minute
 	// holdAfterHooks is for a host that stops only after its hook has ended, as at a reboot.
 	holdAfterHooks = 30 * time.Second
 	// defaultParts makes 1,000 hosts about 14 batches, which take under an hour at four minutes each.
@@ -36,8 +38,8 @@ const (
 type Config struct {
 	// Status asks a gateway.
 	Status func(context.Context) (*api.Status, error)
-	// HoldMoves asks the leader to leave replicas where they are for some time. Zero ends that.
-	HoldMoves func(context.Context, time.Duration) error
+	// HoldMoves sends an api.HoldRequest.
+	HoldMoves func(ctx context.Context, hold time.Duration, hosts []string) error
 	// Notef tells the operator of progress.
 	Notef func(format string, args ...any)
 	// StateFile is where the restart's record is kept until it ends.
@@ -77,17 +79,13 @@ func (r *Restart) Run(ctx context.Context, hook func(ctx context.Context, host s
 			return err
 		}
 		if err := r.callHooks(ctx, hook, batch); err != nil {
-			r.shortenHold(ctx)
+			// Replicas may soon move again. If this fails, the hold runs out by itself.
+			_ = r.HoldMoves(context.WithoutCancel(ctx), holdAfterHooks, batch)
 			return r.halted(err)
 		}
 		batches, err = r.Await(ctx, batch)
 	}
 	return err
-}
-
-// shortenHold lets replicas move again soon after a hook has failed. Any wait that fails has taken a Timeout of the hold already.
-func (r *Restart) shortenHold(ctx context.Context) {
-	_ = r.HoldMoves(context.WithoutCancel(ctx), holdAfterHooks) // Otherwise it runs out by itself.
 }
 
 func (r *Restart) handOut(hosts []string) error {
@@ -121,20 +119,37 @@ func (r *Restart) Plan(ctx context.Context) ([][]string, error) {
 	return r.planOnceWhole(ctx, nil)
 }
 
-// planOnceWhole takes its batches from a status that is younger than the hold, and the hold outlasts a hook and the wait that follows.
-func (r *Restart) planOnceWhole(ctx context.Context, back []string) ([][]string, error) {
-	hold := min(2*r.Timeout+r.Settle, api.MaxHold)
-	status, err := r.awaitWhole(ctx, back, func(ctx context.Context) (*api.Status, error) { return r.statusUnderHold(ctx, back, hold) })
+// planOnceWhole takes its batches from a status during which no replica could be dropped. It then tells the leader of the first, for as long as a hook and the wait after it may take.
+func (r *Restart) planOnceWhole(ctx context.Context, back []string) (batches [][]string, err error) {
+	_, err = r.awaitWhole(ctx, back, func(ctx context.Context) (*api.Status, error) {
+		status, err := r.statusUnderHold(ctx, back)
+		if err != nil || r.whyNotReady(status, back) != nil {
+			return status, err
+		}
+		r.record.learn(status.Processes)
+		batches = r.cut(safeBatches(status), r.due(status))
+		switch {
+		case status.Format < api.HoldFormat:
+			return status, nil
+		case !status.MovesHeld:
+			return nil, errors.New("the status took longer than the leader was asked to hold its moves")
+		case len(batches) == 0:
+			return status, r.HoldMoves(ctx, 0, nil)
+		}
+		return status, r.HoldMoves(ctx, min(2*r.Timeout+r.Settle, api.MaxHold), batches[0])
+	})
 	if err != nil {
 		return nil, err
 	}
-	batches, err := r.plan(status)
-	if err == nil && len(batches) == 0 && status.MovesHeld {
-		if err := r.HoldMoves(ctx, 0); err != nil {
-			r.Notef("replicas may not move for %s more, since %v", hold, err)
+	for _, host := range r.Skip {
+		if !r.knows(host) {
+			r.Notef("--skip names %s, where no process is known to run", host)
 		}
 	}
-	return batches, err
+	if len(batches) == 0 {
+		return nil, removeRecord(r.StateFile)
+	}
+	return batches, r.record.write(r.StateFile)
 }
 
 // Await waits until some hosts have been restarted and the cluster is whole, and returns the batches that are left.
@@ -157,16 +172,15 @@ func (r *Restart) Await(ctx context.Context, hosts []string) ([][]string, error)
 }
 
 // statusUnderHold holds the moves only of a cluster that is whole, and then looks again.
-// A cluster whose upgrade from 0.7.0 isn't finished can hold none. Its batches have one host each while replicas move.
-func (r *Restart) statusUnderHold(ctx context.Context, back []string, hold time.Duration) (*api.Status, error) {
+func (r *Restart) statusUnderHold(ctx context.Context, back []string) (*api.Status, error) {
 	status, err := r.Status(ctx)
 	if err != nil || status.Format < api.HoldFormat {
 		return status, err
 	}
-	if why := cmp.Or(r.whyNotBack(status, back), r.whyNotWhole(status)); why != nil {
+	if why := r.whyNotReady(status, back); why != nil {
 		return nil, why
 	}
-	if err := r.HoldMoves(ctx, hold); err != nil {
+	if err := r.HoldMoves(ctx, holdToChoose, nil); err != nil {
 		return nil, err
 	}
 	return r.Status(ctx)
@@ -187,7 +201,7 @@ func (r *Restart) awaitWhole(ctx context.Context, hosts []string, look func(cont
 			return nil, why
 		}
 		if why == nil {
-			why = cmp.Or(r.whyNotBack(status, hosts), r.whyNotWhole(status))
+			why = r.whyNotReady(status, hosts)
 		}
 		switch {
 		case why == nil:
@@ -227,19 +241,25 @@ func (r *Restart) due(s *api.Status) map[string]api.Process {
 	return due
 }
 
-// plan brings the state file up to date, or removes it if nothing is left to do.
-func (r *Restart) plan(s *api.Status) ([][]string, error) {
-	r.record.learn(s.Processes)
-	for _, host := range r.Skip {
-		if !r.knows(host) {
-			r.Notef("--skip names %s, where no process is known to run", host)
+// safeBatches returns a status's batches. A cluster whose upgrade from 0.7.0 isn't finished holds no moves, and its status may be that
+// release's, whose batches allow neither for moves nor for the members of an existing etcd. There a doubtful batch is split into its hosts.
+func safeBatches(s *api.Status) (batches [][]string) {
+	if s.Format >= api.HoldFormat {
+		return s.Batches
+	}
+	placed := 0
+	for _, m := range s.Machines {
+		placed += m.Shards
+	}
+	for _, batch := range s.Batches {
+		members := slices.DeleteFunc(slices.Clone(s.Etcd), func(m api.EtcdMember) bool { return !slices.Contains(batch, hostOf(m.Address)) })
+		if placed > s.Shards.Total*s.Replicas || len(members) > 1 {
+			batches = slices.AppendSeq(batches, slices.Chunk(batch, 1))
+		} else {
+			batches = append(batches, batch)
 		}
 	}
-	due := r.due(s)
-	if len(due) == 0 {
-		return nil, removeRecord(r.StateFile)
-	}
-	return r.cut(s.Batches, due), r.record.write(r.StateFile)
+	return batches
 }
 
 // cut returns the hosts of the batches that are due, in even parts of at most AtOnce.

@@ -26,8 +26,9 @@ type model struct {
 	change func(*api.Status)
 	hooked []string
 	// heldUntil is when the leader may move replicas again.
-	heldUntil time.Time
-	config    Config
+	heldUntil  time.Time
+	restarting []string
+	config     Config
 }
 
 func inModel(t *testing.T, test func(*testing.T, *model)) {
@@ -49,7 +50,7 @@ func (m *model) status(context.Context) (*api.Status, error) {
 	defer m.mu.Unlock()
 	s := &api.Status{Processes: slices.Clone(m.processes), Batches: [][]string{{"a", "b", "c"}, {"d", "e", "f"}}, Catalogs: []string{"a:1", "d:1"}}
 	s.Shards.Total, s.Shards.Replicated = 6, 6
-	s.Format, s.MovesHeld = api.HoldFormat, time.Now().Before(m.heldUntil)
+	s.Format, s.MovesHeld, s.Restarting = api.HoldFormat, time.Now().Before(m.heldUntil), m.restarting
 	for _, p := range m.processes {
 		if p.Role == api.RoleShard {
 			s.Machines = append(s.Machines, api.Machine{Name: p.Name, Address: p.Name, Version: p.Version, Up: true, Shards: 2, Serving: 2})
@@ -59,10 +60,10 @@ func (m *model) status(context.Context) (*api.Status, error) {
 	return s, nil
 }
 
-func (m *model) holdMoves(_ context.Context, hold time.Duration) error {
+func (m *model) holdMoves(_ context.Context, hold time.Duration, hosts []string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.heldUntil = time.Now().Add(hold)
+	m.heldUntil, m.restarting = time.Now().Add(hold), hosts
 	return nil
 }
 
@@ -177,6 +178,7 @@ func TestMovesAreHeldWhileAnyBatchIsOut(t *testing.T) {
 			time.Sleep(m.config.Timeout - time.Second)
 			status, err := m.status(ctx)
 			assert.True(t, status.MovesHeld)
+			assert.Contains(t, status.Restarting, host)
 			return errors.Join(err, m.restart(ctx, host))
 		}))
 		require.False(t, time.Now().Before(m.heldUntil))
@@ -211,4 +213,27 @@ func TestASkippedHostsMemberOfEtcdIsNotWaitedFor(t *testing.T) {
 		require.NoError(t, m.run(t, m.restart))
 		require.Len(t, m.hooked, 6)
 	})
+}
+
+func TestAClusterThatCanHoldNoMovesGetsNoBatchThatIsInDoubt(t *testing.T) {
+	for want, doubt := range map[string]func(*api.Status){
+		"[[a b c] [d e f]]":         func(*api.Status) {},
+		"[[a] [b] [c] [d] [e] [f]]": func(s *api.Status) { s.Machines[0].Shards++ },
+		"[[a] [b] [c] [d e f]]": func(s *api.Status) {
+			s.Etcd = []api.EtcdMember{{Address: "a:2379", State: api.MemberLeader}, {Address: "b:2379", State: api.MemberFollower}}
+		},
+	} {
+		inModel(t, func(t *testing.T, m *model) {
+			m.change = func(s *api.Status) {
+				s.Format, s.Replicas = api.HoldFormat-1, 2
+				doubt(s)
+			}
+			r, err := Open(m.config)
+			require.NoError(t, err)
+			batches, err := r.Plan(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, want, fmt.Sprint(batches))
+			require.Zero(t, m.heldUntil)
+		})
+	}
 }

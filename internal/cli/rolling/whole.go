@@ -1,11 +1,16 @@
 package rolling
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/spur-search/spur/api"
 )
+
+func (r *Restart) whyNotReady(s *api.Status, back []string) error {
+	return cmp.Or(r.whyNotBack(s, back), r.whyNotWhole(s))
+}
 
 // whyNotBack returns nil once every process of some hosts has been restarted, and their shard processes serve.
 func (r *Restart) whyNotBack(s *api.Status, hosts []string) error {

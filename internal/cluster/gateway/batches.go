@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -63,7 +64,7 @@ func (b *batch) add(h *hostWork) {
 // zone by zone, so an unchanged cluster always gets the same batches. While replicas are free to move, any two hosts may come to share a shard.
 func batchesOf(status *api.Status, nodes []*wire.NodeStatus, shards []fanout.Holders) [][]string {
 	hosts, total := workOf(status, nodes, shards), map[string]int{}
-	isMoving := !status.MovesHeld && slices.ContainsFunc(shards, func(h fanout.Holders) bool { return len(h.Answering)+len(h.Silent) > status.Replicas })
+	isMoving := (!status.MovesHeld || len(status.Restarting) > 0) && slices.ContainsFunc(shards, func(h fanout.Holders) bool { return len(h.Answering)+len(h.Silent) > status.Replicas })
 	for _, p := range status.Processes {
 		total[p.Role]++
 	}
@@ -139,6 +140,9 @@ func (s *Server) holdMoves(c *call) error {
 	if most := int(api.MaxHold.Seconds()); req.Seconds < 0 || req.Seconds > most {
 		return api.Errorf(api.CodeInvalidRequest, "Give 0 to end the hold.", "seconds must be from 0 to %d", most)
 	}
+	if i := slices.IndexFunc(req.Hosts, func(host string) bool { return !limits.IsHost(host) }); i >= 0 {
+		return api.Errorf(api.CodeInvalidRequest, "Name hosts as the status's batches do.", "%.80q isn't a host's name or IP address", req.Hosts[i])
+	}
 	ctx, cancel := c.briefly()
 	defer cancel()
 	now, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
@@ -148,5 +152,5 @@ func (s *Server) holdMoves(c *call) error {
 	if now.Format < api.HoldFormat {
 		return api.Errorf(api.CodeInvalidRequest, "Run `spur upgrade finish` first.", "this cluster's format can't hold moves")
 	}
-	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_HoldMoves{HoldMoves: &wire.HoldMoves{ForMs: 1000 * uint64(req.Seconds)}}}, req)
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_HoldMoves{HoldMoves: &wire.HoldMoves{ForMs: 1000 * uint64(req.Seconds), Hosts: req.Hosts}}}, req)
 }

@@ -81,7 +81,7 @@ func (s *Server) status(c *call) error {
 	status.Outage, status.NextEtcd = now.Outage, found.nextEtcd
 	status.Format, status.Upgrade = int(now.Format), upgradeOf(now, found.answers)
 	status.Processes = found.processes(now)
-	status.MovesHeld = now.MovesHeld
+	status.MovesHeld, status.Restarting = now.MovesHeld, now.Restarting
 	status.Batches = batchesOf(&status, now.Nodes, shards)
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
