@@ -30,7 +30,7 @@ var caches = []string{"catalog-0", "shard-0"}
 // released are the folders that each release's own binary left, with pushes waiting. The second ran with `--relays 1`.
 var released = []string{
 	"testdata/v1-waiting.zip", "testdata/v2-waiting.zip", "testdata/v3-waiting.zip",
-	"testdata/v4-waiting.zip", "testdata/v5-waiting.zip", "testdata/v6-waiting.zip",
+	"testdata/v4-waiting.zip", "testdata/v5-waiting.zip", "testdata/v6-waiting.zip", "testdata/v7-waiting.zip",
 }
 
 const shared = "package lib\n\nfunc NeedleShared() {}\n"
