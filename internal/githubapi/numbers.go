@@ -15,8 +15,8 @@ import (
 // the items so far, with their commits. Whoever answers finds those items again, and fails if they have changed.
 
 const (
-	// walkAge is how long a snapshot stays usable, at the least.
-	walkAge = 5 * time.Minute
+	// walkAge is long past a snapshot's, so that a slow client's next page fails, and doesn't begin anew.
+	walkAge = time.Hour
 	// checkedAge is enough for gh, which asks for its next page at once.
 	checkedAge = 30 * time.Second
 	// walksBytes holds some tens of thousands.
@@ -40,7 +40,7 @@ func splitNumber(number int) (check, page int) {
 
 // hasCheckedNext reports whether the link to the next page has a checked number, in place of a snapshot.
 func (r request) hasCheckedNext() bool {
-	return r.isGh && !r.isLinked() && r.page+1 < checkedPages && r.first()+r.perPage <= maxSkipped
+	return r.isGh && r.page+1 < checkedPages && r.first()+r.perPage <= maxSkipped
 }
 
 // findNumbered is findPage, and keeps a page that is asked for by its number to the commits of those before it.

@@ -59,6 +59,12 @@ func translate(typed string, isGh bool) (string, error) {
 		}
 		tr.terms, end = append(tr.terms, next), t.End
 	}
+	for i, t := range tr.terms {
+		isAlone := isAt(tr.terms, i-1, query.TokenOpen) && isAt(tr.terms, i+1, query.TokenClose)
+		if t.text == "" && (isAlone || isAt(tr.terms, i-1, query.TokenAnd, query.TokenOr) || isAt(tr.terms, i+1, query.TokenAnd, query.TokenOr)) {
+			return "", api.Errorf(api.CodeInvalidQuery, "Put it at the end, with no operator.", "%s: is for the whole query", t.Qualifier)
+		}
+	}
 	return tr.write(), nil
 }
 

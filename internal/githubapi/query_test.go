@@ -59,7 +59,7 @@ func TestTranslations(t *testing.T) {
 		require.NoError(t, err, typed)
 	}
 	for _, typed := range []string{"", "x size:>10", "x in:name", "x -in:path", "x fork:maybe", `/f(/`, `"open`, "x language:nonesuch",
-		"x type:diff", "NOT fork:true x", `x extension:"go repo:a/b"`, `path:"src lang:go"`} {
+		"x type:diff", "NOT fork:true x", "x AND in:file", "(in:path) x", `x extension:"go repo:a/b"`, `path:"src lang:go"`} {
 		_, err := translate(typed, true)
 		require.True(t, api.HasCode(err, api.CodeInvalidQuery), "%s: %v", typed, err)
 	}

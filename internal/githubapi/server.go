@@ -95,7 +95,9 @@ func readRequest(r *http.Request) (req request, err error) {
 		typed: params.Get("q"), page: number("page", 1), perPage: min(number("per_page", defaultPerPage), maxPerPage),
 		snapshot: params.Get("snapshot"), resume: place{cursor: params.Get("cursor")},
 	}
-	req.isGh = strings.HasPrefix(r.UserAgent(), "GitHub CLI") && strings.Contains(r.Header.Get("Accept"), "text-match") // `gh api` quotes nothing.
+	// `gh api` quotes nothing. It sends the same headers if its user asks for text matches, but seldom both numbers.
+	isSearchCommand := strings.Contains(r.Header.Get("Accept"), "text-match") && params.Has("page") && params.Has("per_page") && !req.isLinked()
+	req.isGh = strings.HasPrefix(r.UserAgent(), "GitHub CLI") && isSearchCommand
 	req.isNext = params.Has("cursor_at")
 	if !req.isLinked() {
 		req.check, req.page = splitNumber(req.page)
