@@ -1197,6 +1197,7 @@ components:
         date: {type: string, format: date-time, description: "That of each line which has none."}
         dates: {type: string, enum: [all, changed], description: "Vouches that the push gives every date, or every one that differs from the base's."}
         fast_forward: {type: boolean, description: "The commit that this replaces is an ancestor, by first parents. Any other new commit withholds the history."}
+        may_repeat: {type: boolean, description: "For a history: side commits that it has already are passed over."}
         chain: {type: string, description: "For a history: the history_chain that was read. The push gets 409 if that has changed."}
         unfinished: {type: boolean, description: "A history's commits stop short of commit. It is withheld until a later push gets there."}
         source: {$ref: "#/components/schemas/Source"}

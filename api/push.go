@@ -28,6 +28,8 @@ type PushHeader struct {
 	// Unfinished says that a history's commits stop short of Commit, since one push can't hold them all.
 	// The history is withheld until a later push, whose Base is the last of them, reaches Commit.
 	Unfinished bool `json:"unfinished,omitzero"`
+	// MayRepeat is for a push to a history from a shallow clone, which can't tell whether a side commit was merged before. Any that was is passed over.
+	MayRepeat bool `json:"may_repeat,omitzero"`
 	// Chain is for a push to a history: the Repo.HistoryChain that its sender read. It is refused if another push has changed that.
 	Chain *string `json:"chain,omitzero"`
 	// Date is that of each line which has none.

@@ -4013,8 +4013,10 @@ func (x *HistoryEnd) GetHasRecords() bool {
 type PublishedPatches struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Commit.number, or 0 if its keys have no records.
-	Push          uint64 `protobuf:"varint,1,opt,name=push,proto3" json:"push,omitempty"`
-	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Push   uint64 `protobuf:"varint,1,opt,name=push,proto3" json:"push,omitempty"`
+	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The history stayed withheld, until the next row without this.
+	Hidden        bool `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4061,6 +4063,13 @@ func (x *PublishedPatches) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *PublishedPatches) GetHidden() bool {
+	if x != nil {
+		return x.Hidden
+	}
+	return false
 }
 
 // HistoryState is what a pusher must know of a history.
@@ -8502,10 +8511,11 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"puts_right\x18\xde\x06 \x01(\bR\tputsRight\x12 \n" +
 	"\vhas_records\x18\xdf\x06 \x01(\bR\n" +
-	"hasRecords\"?\n" +
+	"hasRecords\"W\n" +
 	"\x10PublishedPatches\x12\x12\n" +
 	"\x04push\x18\x01 \x01(\x04R\x04push\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x86\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06hidden\x18\x03 \x01(\bR\x06hidden\"\x86\x01\n" +
 	"\fHistoryState\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x1a\n" +
 	"\bwithheld\x18\x02 \x01(\bR\bwithheld\x12\x1c\n" +

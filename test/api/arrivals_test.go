@@ -174,10 +174,11 @@ func watchMadeDuringImport(w *patchWorld) {
 	w.pushPart("c2", mainline("c3", "c2", 3), added("first", "secret"))
 	w.pushPart("c3", mainline("c4", "c3", 4), added("second", "secret"))
 	watch := w.watchAs(w.admin, "secret")
-	watch.hears()
+	w.sibling("other").beginWithSecret()
+	watch.hears("c2 key.env +1")
 	w.pushHistory("c4", mainline("c5", "c4", 5), added("third", "secret"))
 	watch.hears("c3 first +1", "c4 second +1", "c5 third +1")
-	require.Len(w, watch.feed(), 3)
+	require.Equal(w, []string{"third at c5 page", "second at c4 page", "first at c3 page"}, watch.feed()[:3])
 	w.watchAs(w.admin, "secret").hears()
 }
 
@@ -246,7 +247,7 @@ func slowerPusherCutsNothing(w *patchWorld) {
 	w.finds("secret", "c2 key.env +1")
 }
 
-// The first push is as release 0.7 made it, with no dates for side commits, and no side merges.
+// The first push is from a client of release 0.7, with no dates for side commits, and no side merges. What it left out is news.
 func oldHistoryIsPutRight(w *patchWorld) {
 	w.begin("c2")
 	watch := w.watchAs(w.admin, "secret")
@@ -257,8 +258,8 @@ func oldHistoryIsPutRight(w *patchWorld) {
 	w.pushHistory("", mainline("c1", "", 1), side("s1", 2), added("a", "secret"), side("s2", 3), added("b", "secret"), mainline("c2", "c1", 9))
 	require.NotEqual(w, api.UncheckedChain, *w.info(w.admin).HistoryChain)
 	w.finds("secret before:2020-01-04", "s2 b +1", "s1 a +1")
-	watch.hears()
-	require.Equal(w, ids, idsOf(watch.all()))
+	watch.hears("s2 b +1")
+	require.Equal(w, ids, idsOf(watch.all())[:1])
 }
 
 func answersCountReposWithoutHistory(w *patchWorld) {

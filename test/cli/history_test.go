@@ -343,6 +343,28 @@ func TestARunningPusherLeavesTheAdminsLaterWordOnAHistory(t *testing.T) {
 	}
 }
 
+func TestAShallowCloneSendsMergesThatItCannotProveNew(t *testing.T) {
+	t.Parallel()
+	u, repo := newUser(t), pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+	repo.Commit(files{"a": "needle\n"})
+	repo.Git("switch", "--orphan", "library")
+	repo.Commit(files{"old": "needle shared\n"})
+	repo.Git("switch", "main")
+	repo.Git("merge", "--allow-unrelated-histories", "--message=Merge", "library")
+	for range 6 {
+		repo.Commit(nil)
+	}
+	u.must("push", "--wait", "--history=readers", repo.Path)
+	repo.Git("switch", "library")
+	repo.Commit(files{"new": "needle shared\n"})
+	repo.Git("switch", "main")
+	repo.Git("merge", "--message=Merge", "library")
+	clone := filepath.Join(t.TempDir(), "clone")
+	repo.Git("clone", "--quiet", "--depth=4", "file://"+repo.Path, clone)
+	u.must("push", "--wait", "--repo=acme/api", clone)
+	u.requireChanges(u.Admin, needles(repo))
+}
+
 func TestNoFollowerOpensAHistoryThatTheAdminHasClosed(t *testing.T) {
 	t.Parallel()
 	u, repo := newUser(t), pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -42,8 +43,9 @@ type heritage struct {
 	// index finds them by their paths, and by their commits, blobs and changes, each hashed with the path.
 	index   []replacedAt
 	changes changeReader
-	// marks has the replaced mainline.
-	marks map[patch.Commit]bool
+	// marks has the replaced mainline, and recorded its places that have a patch with a record.
+	marks    map[patch.Commit]bool
+	recorded roaring.Bitmap
 	// isRewrite says that commits may have been lost. Otherwise each comes again, and claims its own patches.
 	isRewrite bool
 	// arrivals is wire.GetRepoResponse's, once it has been needed.
@@ -96,6 +98,9 @@ func (h *heritage) add(ctx context.Context, e tree.Entry) error {
 	if !isStub {
 		stub = h.stubOf(e)
 	}
+	if stub.Push != 0 {
+		h.recorded.Add(stub.Commit.Place)
+	}
 	if len(h.replaced)%replacedPerBatch == replacedPerBatch-1 {
 		if err := reserveWithin(ctx, limits.StallTime, h.push.memory, replacedPerBatch*memoryPerReplaced, "rewritten histories"); err != nil {
 			return err
@@ -112,6 +117,11 @@ func (h *heritage) add(ctx context.Context, e tree.Entry) error {
 	h.index = append(h.index, replacedAt{stub.Path, int32(len(h.replaced))})
 	h.replaced = append(h.replaced, replacedPatch{Stub: stub, date: e.Date, blob: e.Blob, isStub: isStub})
 	return nil
+}
+
+// isFromBeforeRecords reports a mainline commit that format 7 has stored, at the same place.
+func (h *heritage) isFromBeforeRecords(commit patch.Commit) bool {
+	return h.marks[commit] && !h.recorded.Contains(commit.Place)
 }
 
 // seal follows the last add.

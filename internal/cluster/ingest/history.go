@@ -47,6 +47,9 @@ type historyPush struct {
 	heritage *heritage
 	// putsRight says that the patches which the push replaces were stored without a chain.
 	putsRight bool
+	// kept has a hash of each commit up to the base, if the push may repeat some. hasRepeated says that the next merge has brought one.
+	kept        map[uint64]bool
+	hasRepeated bool
 	// current is the commit whose patches are being read, if any.
 	current *patch.Commit
 	// currentDate is its own, if it is a side commit. earliestSide is the least of those since the last mainline commit, or 0.
@@ -202,8 +205,11 @@ func (h *historyPush) isKept(key []byte) bool {
 
 // readStored gives a push that replaces patches its heritage, and the chain up to its base. h may be nil.
 func (h *historyPush) readStored(ctx context.Context) error {
-	if h == nil || h.heritage == nil || !h.push.header.Full {
+	if h == nil {
 		return nil
+	}
+	if err := h.listKept(ctx); err != nil || h.heritage == nil || !h.push.header.Full {
+		return err
 	}
 	p := h.push
 	h.heritage.stored = p.in.cfg.Trees.Open(p.last.GetTree())
@@ -212,6 +218,22 @@ func (h *historyPush) readStored(ctx context.Context) error {
 		h.heritage.stored, h.heritage.replaced, h.heritage.index, err = p.in.cfg.Trees.Open(nil), nil, nil, nil
 	}
 	return err
+}
+
+func (h *historyPush) listKept(ctx context.Context) error {
+	if !h.push.header.MayRepeat || h.base.Place == 0 {
+		return nil
+	}
+	h.kept = map[uint64]bool{}
+	for entry, err := range h.push.old.tree.Scan(ctx) {
+		if err != nil {
+			return err
+		}
+		if h.isKept(entry.Path) {
+			h.kept[maphash.String(patchSeed, patch.CommitOf(entry.Path).ID)] = true
+		}
+	}
+	return nil
 }
 
 func (h *historyPush) scanStored(ctx context.Context) error {
@@ -256,7 +278,7 @@ func (h *historyPush) takeCommit(ctx context.Context, f file) error {
 	line := f.commit
 	if h.current == nil || !h.current.Side {
 		h.given, h.sideBlobs, h.earliestSide = map[uint64]bool{}, map[uint64]bool{}, date.Unknown
-		h.sidesArrived = map[uint64]uint64{}
+		h.sidesArrived, h.hasRepeated = map[uint64]uint64{}, false
 	}
 	h.current, h.currentDate = &patch.Commit{ID: line.id, Place: h.last.Place + 1, Side: line.isSide}, date.Unknown
 	if f.Date > date.Of(h.push.out.begun.Add(mostAhead)) {
@@ -295,6 +317,10 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 	if h.current == nil {
 		return api.Errorf(api.CodeInvalidRequest, chainHint, "the patch of %.100q follows no commit", f.Path)
 	}
+	if h.current.Side && h.kept[maphash.String(patchSeed, h.current.ID)] {
+		h.hasRepeated = true // A line that the merge takes from it is added again.
+		return nil
+	}
 	path := maphash.Bytes(patchSeed, f.Path)
 	place, content := 3*path+maphash.Comparable(patchSeed, *h.current), 3*path+maphash.Comparable(patchSeed, f.Blob)
 	if h.given[place] {
@@ -310,7 +336,7 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 				h.heritage.changes.known[f.Blob] = record.Change
 			}
 		}
-		if !h.current.Side && !f.Oversized && (f.isMerged || h.sideBlobs[content]) {
+		if !h.current.Side && !f.Oversized && (f.isMerged && !h.hasRepeated || h.sideBlobs[content]) {
 			record.Repeats, record.Own = h.earliestSide, f.own
 		}
 	}
@@ -327,7 +353,7 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 func (h *historyPush) addPatch(ctx context.Context, f file) error {
 	f.Date, f.hasDate = cmp.Or(f.Date, h.lastDate), true
 	if h.heritage != nil && h.push.header.Full {
-		record, arrived, err := h.heritage.recordFor(ctx, &f, h.putsRight && h.heritage.marks[h.last])
+		record, arrived, err := h.heritage.recordFor(ctx, &f, h.putsRight && h.heritage.isFromBeforeRecords(h.last))
 		if err != nil {
 			return err
 		}

@@ -21,8 +21,8 @@ func checkTarget(header *api.PushHeader) error {
 	if err := limits.CheckRepoOrRef(checked); err != nil {
 		return err
 	}
-	if (header.Unfinished || header.Chain != nil) && ref != api.HistoryRef {
-		return badLine(1, "Leave it out.", `only a push to a history may have "unfinished" or "chain"`)
+	if (header.Unfinished || header.MayRepeat || header.Chain != nil) && ref != api.HistoryRef {
+		return badLine(1, "Leave it out.", `only a push to a history may have "unfinished", "may_repeat" or "chain"`)
 	}
 	if ref != "" && (header.Branch != "" || header.TakeOver || header.DropRefs || header.KeepRefs || header.Settings != nil) {
 		return api.Errorf(api.CodeInvalidRequest, "Send those with a push to "+parent+" itself.", `a push to a branch or tag takes no "branch", "take_over", "drop_refs", "keep_refs" or "settings"`)

@@ -156,7 +156,7 @@ func (p *eventPage) begin(begun *wire.BeginResponse, q *query.Query) error {
 			p.unsearched[id] = place
 		}
 	}
-	if len(p.unsearched) > mostBehind {
+	if len(p.unsearched) > mostBehind && !p.omitsLines { // A feed has no cursor to keep them in.
 		return errTooManyBehind()
 	}
 	maps.DeleteFunc(p.cursor.Read.Behind, func(id uint32, _ *wire.Arrival) bool { return p.unsearched[id] != nil })

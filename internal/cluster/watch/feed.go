@@ -24,10 +24,10 @@ const FeedType = "application/atom+xml; charset=utf-8"
 // feedEntries is how many events a feed shows.
 const feedEntries = 50
 
-// Feed is a watch's newest events, oldest first.
+// Feed is a watch's newest events.
 type Feed struct {
 	*api.Events
-	// arrivedMs has the time of each, or 0 if that isn't known.
+	// arrivedMs has the time at which each became searchable, or 0 if that isn't known.
 	arrivedMs []int64
 }
 
@@ -47,21 +47,30 @@ func (s *Service) ReadFeed(ctx context.Context, owner auth.Principal, watch *wir
 	return Feed{events, dated.GetArrivedMs()}, err
 }
 
-// updated returns the time of each entry. Some readers pass over one that isn't later than the last that they saw.
-// So it is when the event arrived, and a millisecond after the one before if they arrived together.
-func (f Feed) updated(created time.Time) (times []time.Time) {
-	last := created
+type datedEvent struct {
+	api.Event
+	updated time.Time
+}
+
+// dated returns the events oldest first. Some readers pass over an entry that isn't later than the last that they saw.
+// So its time is when it became searchable, and a millisecond after the one before if they did together.
+func (f Feed) dated(created time.Time) (events []datedEvent) {
 	for i, event := range f.Events.Events {
-		at := cmp.Or(event.Date, created)
+		updated := cmp.Or(event.Date, created)
 		if i < len(f.arrivedMs) && f.arrivedMs[i] != 0 {
-			at = time.UnixMilli(f.arrivedMs[i]).UTC()
+			updated = time.UnixMilli(f.arrivedMs[i]).UTC()
 		}
-		if last = last.Add(time.Millisecond); at.After(last) {
-			last = at
-		}
-		times = append(times, last)
+		events = append(events, datedEvent{event, updated})
 	}
-	return times
+	slices.SortStableFunc(events, func(a, b datedEvent) int { return a.updated.Compare(b.updated) })
+	last := created
+	for i := range events {
+		if last = last.Add(time.Millisecond); events[i].updated.After(last) {
+			last = events[i].updated
+		}
+		events[i].updated = last
+	}
+	return events
 }
 
 // OpenFeed checks a feed's key, and returns its watch and the principal that it reads as. A wrong key costs the catalog nothing.
@@ -115,10 +124,9 @@ func Atom(watch *wire.Watch, events Feed, origin string) ([]byte, error) {
 	if len(reasons) > 0 {
 		feed.Subtitle = "Some matches may be missing: " + strings.Join(reasons, ", ")
 	}
-	updated := events.updated(created)
-	for i, event := range slices.Backward(events.Events.Events) {
+	for _, event := range slices.Backward(events.dated(created)) {
 		entry := atomEntry{
-			ID: feed.ID + ":" + event.ID, Title: terminal.Safe(fmt.Sprintf("%s: %s at %.10s", event.Repo, event.Path, event.Commit)), Updated: updated[i],
+			ID: feed.ID + ":" + event.ID, Title: terminal.Safe(fmt.Sprintf("%s: %s at %.10s", event.Repo, event.Path, event.Commit)), Updated: event.updated,
 			Link: atomLink{cmp.Or(event.WebURL.CommitLink(event.Commit, api.DecodePath(event.Path, event.PathBase64)), page)},
 		}
 		feed.Entries = append(feed.Entries, entry)

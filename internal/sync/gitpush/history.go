@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -170,7 +171,7 @@ func (h *historyPush) attempt(ctx context.Context) (isOn bool, _ error) {
 	} else {
 		h.result.Chain, h.result.IsChecked = h.Checked, true
 	}
-	h.header.Chain = nil
+	h.header.Chain, h.header.MayRepeat = nil, false
 	// A push that adds nothing is the one way to wait that every pusher's token has.
 	for err == nil && h.Wait && !h.isSearchable {
 		err = h.send(ctx, new(historyPart))
@@ -193,16 +194,17 @@ func (h *historyPush) bringUpTo(ctx context.Context, repo *api.Repo) error {
 	h.result.Chain = *repo.HistoryChain
 	if h.result.Chain != h.Checked {
 		isOwn, err := h.compareChain(ctx, maker, have)
+		if err == nil && !isOwn && h.result.Chain == api.UncheckedChain {
+			// A history that is merely old goes on as it is, unless the clone can replace all of it. The first part would withhold it.
+			if err = maker.CheckWhole(ctx, h.header.Commit); errors.Is(err, patches.ErrIncomplete) {
+				isOwn, h.result.IsChecked, err = true, false, nil
+			}
+		}
 		if err != nil {
 			return err
 		}
 		if !isOwn {
-			err := h.sendSince(ctx, maker, "")
-			// A partial clone may still have the new commits' files. A history that is merely old may go on with those.
-			if !errors.Is(err, patches.ErrIncomplete) || *repo.HistoryChain != api.UncheckedChain || h.result.Commits > 0 {
-				return err
-			}
-			h.header.Base, h.result.IsChecked = &h.header.Commit, false
+			return h.sendSince(ctx, maker, "")
 		}
 	}
 	if !LacksHistory(repo) {
@@ -229,6 +231,10 @@ func (h *historyPush) sendSince(ctx context.Context, maker *patches.Maker, have 
 	base, commits, err := maker.Since(ctx, have, h.header.Commit)
 	if err != nil {
 		return err
+	}
+	h.header.MayRepeat = slices.ContainsFunc(commits, func(c patches.Commit) bool { return c.MayBeOld })
+	if h.header.MayRepeat && h.header.Chain == nil { // Release 0.7 would store such a commit twice.
+		return fmt.Errorf("%w (it doesn't show which commits were merged before)", patches.ErrIncomplete)
 	}
 	spool, err := maker.TempFile()
 	if err != nil {

@@ -93,7 +93,11 @@ func (p *historyPart) lines(held idSet, sent *Result) iter.Seq2[api.PushLine, er
 		*sent = Result{}
 		isWanted := firstSight(held)
 		var buffer []byte
+		mayBeOld := false
 		for _, entry := range p.entries {
+			if entry.commit != nil {
+				mayBeOld = entry.commit.MayBeOld
+			}
 			var line api.PushLine
 			var err error
 			switch commit := entry.commit; {
@@ -101,7 +105,7 @@ func (p *historyPart) lines(held idSet, sent *Result) iter.Seq2[api.PushLine, er
 				line = api.PushLine{Commit: commit.ID, Side: true, Date: commit.Time}
 			case commit != nil:
 				line = api.PushLine{Commit: commit.ID, Parent: commit.Parent, Date: commit.Time}
-			case isWanted(entry.file):
+			case mayBeOld && entry.kind == regular, isWanted(entry.file): // The server may pass over it, so no later line can name its blob.
 				buffer = slices.Grow(buffer[:0], entry.size)[:entry.size]
 				_, err = p.spool.ReadAt(buffer, entry.offset)
 				line = sent.line(loaded{entry.file, buffer})

@@ -20,8 +20,10 @@ const mostChecks = 16
 type Commit struct {
 	git.Commit
 	// IsSide says that it isn't on the mainline. The next commit that is has merged it.
-	IsSide  bool
-	isMerge bool
+	IsSide bool
+	// MayBeOld says that it is a side commit which an earlier merge may have brought, for all that a shallow clone shows.
+	MayBeOld bool
+	isMerge  bool
 }
 
 // isSideMerge reports a commit whose patches have only the lines that none of its parents has.
@@ -48,6 +50,10 @@ func (m *Maker) Since(ctx context.Context, have, head string) (base string, comm
 	if err != nil {
 		return "", nil, err
 	}
+	isDoubted, err := m.isDoubted(ctx, graph, base)
+	if err != nil {
+		return "", nil, m.explain(ctx, err)
+	}
 	var mainline []string
 	id := head
 	for graph[id] != nil {
@@ -60,6 +66,9 @@ func (m *Maker) Since(ctx context.Context, have, head string) (base string, comm
 	for _, id := range slices.Backward(mainline) {
 		commits = appendUnseen(commits, graph, id)
 		commits[len(commits)-1].IsSide = false
+	}
+	for i := range commits {
+		commits[i].MayBeOld = isDoubted && commits[i].IsSide
 	}
 	return base, commits, nil
 }
@@ -83,7 +92,7 @@ func appendUnseen(commits []Commit, graph map[string]*node, tip string) []Commit
 		path = path[:len(path)-1]
 		delete(graph, id)
 		commit := git.Commit{ID: id, Parent: n.firstParent(), Time: time.Unix(n.seconds, 0).UTC()}
-		commits = append(commits, Commit{commit, true, len(n.parents) > 1})
+		commits = append(commits, Commit{Commit: commit, IsSide: true, isMerge: len(n.parents) > 1})
 	}
 	return commits
 }
@@ -110,28 +119,34 @@ func (m *Maker) graph(ctx context.Context, base, head string) (map[string]*node,
 	return graph, nil
 }
 
-// dropOld takes the ancestors of base out of a graph. Git ends its search for those by their dates, which can be wrong, and
-// where a shallow clone ends. If it has listed any, then one of them has no parent in the graph.
+// dropOld takes the ancestors of base out of a graph. Git ends its search for those by their dates, which can be wrong.
+// If it has listed any, then one of them has no parent in the graph.
 func (m *Maker) dropOld(ctx context.Context, graph map[string]*node, base string) error {
 	oldest := oldestOf(graph, base)
-	if len(oldest) > mostChecks || slices.ContainsFunc(oldest, func(id string) bool { return m.source.IsAncestor(ctx, id, base) }) {
-		if err := revList(ctx, m.source, []string{"--timestamp", base}, func(words []string) { delete(graph, words[1]) }); err != nil {
-			return err
-		}
-		oldest = oldestOf(graph, base)
-	}
-	if len(oldest) == 0 || !m.source.IsShallow(ctx) {
+	if len(oldest) <= mostChecks && !slices.ContainsFunc(oldest, func(id string) bool { return m.source.IsAncestor(ctx, id, base) }) {
 		return nil
 	}
-	// A commit can't lie behind an end of the clone that it descends from.
+	return revList(ctx, m.source, []string{"--timestamp", base}, func(words []string) { delete(graph, words[1]) })
+}
+
+// isDoubted reports a graph that may have ancestors of base which lie behind the ends of a shallow clone. No commit lies behind an end that it descends from.
+func (m *Maker) isDoubted(ctx context.Context, graph map[string]*node, base string) (bool, error) {
+	oldest := oldestOf(graph, base)
+	if base == "" || len(oldest) == 0 || !m.source.IsShallow(ctx) {
+		return false, nil
+	}
 	for _, id := range oldest {
-		ends, err := m.source.Run(ctx, "rev-list", "--max-parents=0", base, "^"+id, "--")
-		if err != nil {
-			return err
+		if ends, err := m.source.Run(ctx, "rev-list", "--max-parents=0", base, "^"+id, "--"); err != nil || ends != "" {
+			return true, err
 		}
-		if ends != "" {
-			return fmt.Errorf("%w (it doesn't show whether %s was merged before)", ErrIncomplete, id)
-		}
+	}
+	return false, nil
+}
+
+// CheckWhole fails unless the repository has every commit and file up to a commit.
+func (m *Maker) CheckWhole(ctx context.Context, commit string) error {
+	if _, err := m.scratch.Run(ctx, "rev-list", "--objects", "--quiet", commit, "--"); err != nil {
+		return m.explain(ctx, err)
 	}
 	return nil
 }

@@ -274,8 +274,9 @@ func TestAShallowCloneTakesNoOldCommitForNew(t *testing.T) {
 	origin.Git("merge", "--message=Merge", "library")
 	path := filepath.Join(t.TempDir(), "clone")
 	origin.Git("clone", "--quiet", "--depth=4", "file://"+origin.Path, path)
-	_, _, err := collect(t, pushtest.Folder(t, path, nil), base)
-	require.ErrorIs(t, err, ErrIncomplete)
+	_, all, err := collect(t, pushtest.Folder(t, path, nil), base)
+	require.NoError(t, err)
+	require.True(t, all.commits[0].MayBeOld)
 }
 
 func TestAKilledGitDoesNotCallTheCloneIncomplete(t *testing.T) {

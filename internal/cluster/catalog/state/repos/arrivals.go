@@ -1,6 +1,7 @@
 package repos
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/spur-search/spur/internal/base/patch"
@@ -18,17 +19,18 @@ func (t *Txn) NoteArrival(history *wire.Repo, push *wire.PushRow) {
 	if !wire.IsHistory(history.Id) || !t.meta.HasFormat(patch.RecordFormat) {
 		return
 	}
-	hasPatches := len(push.Push.Bundles) > 0
+	hasPatches, wasHidden := len(push.Push.Bundles) > 0, history.HiddenFrom != 0
 	if IsUpToRewrites(history, push.Commit) {
 		history.HiddenFrom = 0
-	} else if history.HiddenFrom == 0 && hasPatches {
+	} else if !wasHidden && hasPatches {
 		history.HiddenFrom = t.meta.Epoch
 	}
-	if !hasPatches {
+	if hasPatches {
+		history.LastArrival = t.meta.Epoch
+	} else if !wasHidden {
 		return
 	}
-	history.LastArrival = t.meta.Epoch
-	row := &wire.PublishedPatches{TimeMs: t.entry.Batch.TimeMs}
+	row := &wire.PublishedPatches{TimeMs: t.entry.Batch.TimeMs, Hidden: history.HiddenFrom != 0}
 	if push.Commit.History.GetHasRecords() || push.Push.Refill {
 		row.Push = push.Commit.Number
 	}
@@ -56,11 +58,18 @@ func (v *View) Arrivals(history uint32, recordsFrom uint64) map[uint64]uint64 {
 	return epochs
 }
 
-// ArrivalTime returns the log's time of an epoch that published some of a history, in milliseconds, or 0 if that isn't known.
+// ArrivalTime returns the log's time at which the patches that an epoch published became searchable, in milliseconds, or 0 if that isn't known.
 func ArrivalTime(r *rows.Reader, history uint32, epoch uint64) int64 {
-	row := &wire.PublishedPatches{}
-	for _, value := range r.Under(arrivalsOf(history).Epoch(epoch)) {
-		r.Decode(value, row)
+	first, isFirst := arrivalsOf(history).Epoch(epoch), true
+	for k, value := range r.Between(first, arrivalsOf(history).End()) {
+		if isFirst && !bytes.HasPrefix(k, first) {
+			break
+		}
+		row := &wire.PublishedPatches{}
+		if r.Decode(value, row); !row.Hidden {
+			return row.TimeMs
+		}
+		isFirst = false
 	}
-	return row.TimeMs
+	return 0
 }

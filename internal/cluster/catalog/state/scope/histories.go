@@ -225,7 +225,7 @@ func (s *scope) addWithheldHistories(resp *wire.BeginResponse) {
 			continue
 		}
 		resp.UnsearchedHistories = append(resp.UnsearchedHistories, id)
-		resp.LastArrivals[id] = cmp.Or(history.LastArrival, s.catalog.Meta.RecordsFrom, s.content)
+		resp.LastArrivals[id] = cmp.Or(history.LastArrival, s.lastWriteInFormat7(id))
 		if history.HiddenFrom != 0 {
 			resp.HiddenFrom[id] = history.HiddenFrom
 		}
@@ -291,4 +291,10 @@ func (s *scope) addHistoryState(repo *wire.Repo) {
 			repo.HistoryState.Chain = new(repos.ChainOf(history.Acknowledged))
 		}
 	}
+}
+
+// lastWriteInFormat7 bounds the arrivals of a history that has had no patch since.
+func (vp *viewpoint) lastWriteInFormat7(history uint32) uint64 {
+	stamped, _ := vp.catalog.Rows.Bytes(repos.Key(history))
+	return min(rows.WrittenAt(stamped), cmp.Or(vp.catalog.Meta.RecordsFrom, rows.Now))
 }
