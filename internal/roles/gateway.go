@@ -134,7 +134,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	backend, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackend()
 	p.Pool.AllowAliases(f.catalogs)
-	storeproof.FollowStoresHistory(ctx, p.Pool, p.Store, true)
+	cfg.RefusesCatalog = storeproof.FollowStoresHistory(backend, p.Pool, p.Store, true)
 	catalogs := catalogclient.New(p.Pool, f.catalogs)
 	store := pacing.NewTimed(p.Store, catalogs.Pace)
 	go store.Report(backend)

@@ -121,7 +121,7 @@ func (r *Restart) Plan(ctx context.Context) ([][]string, error) {
 
 // planOnceWhole takes its batches from a status during which no replica could be dropped. It then tells the leader of the first, for as long as a hook and the wait after it may take.
 func (r *Restart) planOnceWhole(ctx context.Context, back []string) (batches [][]string, err error) {
-	_, err = r.awaitWhole(ctx, back, func(ctx context.Context) (*api.Status, error) {
+	err = r.awaitWhole(ctx, back, func(ctx context.Context) (*api.Status, error) {
 		status, err := r.statusUnderHold(ctx, back)
 		if err != nil || r.whyNotReady(status, back) != nil {
 			return status, err
@@ -162,7 +162,7 @@ func (r *Restart) Await(ctx context.Context, hosts []string) ([][]string, error)
 	if err := r.handOut(hosts); err != nil {
 		return nil, err
 	}
-	if _, err := r.awaitWhole(ctx, hosts, r.Status); err != nil {
+	if err := r.awaitWhole(ctx, hosts, r.Status); err != nil {
 		return nil, err
 	}
 	if !wait.Sleep(ctx, r.Settle) {
@@ -190,30 +190,30 @@ func (r *Restart) knows(host string) bool {
 	return slices.ContainsFunc(r.record.Processes, func(p api.Process) bool { return p.Host == host })
 }
 
-// awaitWhole returns the first status in which the cluster is whole, and some hosts are back.
-func (r *Restart) awaitWhole(ctx context.Context, hosts []string, look func(context.Context) (*api.Status, error)) (*api.Status, error) {
+// awaitWhole calls look until a status shows the cluster whole, and some hosts back.
+func (r *Restart) awaitWhole(ctx context.Context, hosts []string, look func(context.Context) (*api.Status, error)) error {
 	began := time.Now()
 	complained := began
 	for {
 		status, why := look(ctx)
 		refusal, isRefusal := errors.AsType[*api.Error](why)
 		if isRefusal && (refusal.Code == api.CodeUnauthenticated || refusal.Code == api.CodeForbidden) {
-			return nil, why
+			return why
 		}
 		if why == nil {
 			why = r.whyNotReady(status, hosts)
 		}
 		switch {
 		case why == nil:
-			return status, nil
+			return nil
 		case time.Since(began) >= r.Timeout:
-			return nil, r.halted(fmt.Errorf("the cluster isn't whole after %s: %w", r.Timeout, why))
+			return r.halted(fmt.Errorf("the cluster isn't whole after %s: %w", r.Timeout, why))
 		case time.Since(complained) >= complainEvery:
 			complained = time.Now()
 			r.Notef("waiting, since %v", why)
 		}
 		if !wait.Sleep(ctx, poll) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }

@@ -9,6 +9,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/netip"
@@ -78,6 +79,8 @@ type Config struct {
 	Searcher Searcher
 	// GatewayStays is feeder.Feeder's Stays.
 	GatewayStays func(ctx context.Context, address string) bool
+	// RefusesCatalog, if set, is what storeproof.FollowStoresHistory returns.
+	RefusesCatalog func() bool
 	// Survey is fanout.Router's.
 	Survey func(context.Context, wire.Point) []fanout.Holders
 	// Queue is shared with the Searcher.
@@ -215,7 +218,7 @@ func (s *Server) handler(route route) http.HandlerFunc {
 		if route.pattern == mcpPath && s.grants != nil {
 			c.resourceMetadata = s.grants.Issuer() + resourceMetadataPath
 		}
-		err := s.handle(c, route)
+		err := s.explainOutage(c, s.handle(c, route))
 		if api.HasCode(err, api.CodeUnauthenticated) {
 			s.auth.Forget(c.who)
 		}
@@ -226,6 +229,19 @@ func (s *Server) handler(route route) http.HandlerFunc {
 		s.log(c, route, code, took, err)
 		c.linger()
 	}
+}
+
+// explainOutage tells the admin if the gateway has no catalog only because its store is of another history, as after a restore into a new one.
+func (s *Server) explainOutage(c *call, err error) error {
+	if err == nil || c.who.Role != auth.Admin || s.cfg.RefusesCatalog == nil || !s.cfg.RefusesCatalog() {
+		return err
+	}
+	outage := *c.refusalOf(err)
+	if outage.Code != api.CodeUnavailable {
+		return err
+	}
+	outage.Message += ". This gateway refuses a catalog of another history than its store has. Either that catalog is a drill's, or this object store isn't the cluster's"
+	return errors.Join(&outage, err)
 }
 
 func (s *Server) handle(c *call, route route) error {

@@ -2,6 +2,7 @@ package storeproof
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
@@ -17,7 +18,9 @@ const lookEvery = 500 * time.Millisecond
 // Searches need no store, so the first history that the pool meets counts until the store names another.
 //
 // The store is asked whenever a second history shows. With checksFirst it is also asked about the first, which is too much for a thousand shard processes that start at once.
-func FollowStoresHistory(ctx context.Context, pool *rpc.Pool, store objstore.Store, checksFirst bool) {
+// refusesCatalog reports whether a catalog has lately been refused on the store's word.
+func FollowStoresHistory(ctx context.Context, pool *rpc.Pool, store objstore.Store, checksFirst bool) (refusesCatalog func() bool) {
+	var refused atomic.Pointer[time.Time]
 	doubts := make(chan rpc.History, 1)
 	settle := pool.FollowOneHistory(func(named rpc.History, isFirst bool) {
 		if isFirst && !checksFirst {
@@ -34,12 +37,19 @@ func FollowStoresHistory(ctx context.Context, pool *rpc.Pool, store objstore.Sto
 			case named := <-doubts:
 				if stored, isKnown := lastArchived(ctx, store, named.Cluster); isKnown {
 					settle(stored)
+					if stored != named {
+						refused.Store(new(time.Now()))
+					}
 				}
 				wait.Sleep(ctx, lookEvery)
 			case <-ctx.Done():
 			}
 		}
 	}()
+	return func() bool {
+		at := refused.Load()
+		return at != nil && time.Since(*at) < proofLife
+	}
 }
 
 // lastArchived returns false if the store doesn't answer, or isn't the store of that cluster.
