@@ -40,7 +40,8 @@ func (s *slowCatalog) Invoke(ctx context.Context, method string, request, respon
 	case wire.Catalog_Submit_FullMethodName, wire.Catalog_GetRepo_FullMethodName:
 		<-ctx.Done()
 	case wire.Catalog_AwaitPush_FullMethodName:
-		for request.(*wire.AwaitPushRequest).PushNumber > s.visible.Load() && wait.Sleep(ctx, time.Second) {
+		for request.(*wire.AwaitPushRequest).PushNumber > s.visible.Load() && ctx.Err() == nil {
+			wait.Sleep(ctx, time.Second)
 		}
 	case wire.Catalog_CheckPushes_FullMethodName:
 		if s.isOld {
