@@ -44,7 +44,7 @@ func (t *Txn) beginShare(known *wire.Permissions, name string, pass *wire.Pass) 
 		if t.meta.HasFormat(leftoversFormat) && t.hasMembersIn(copied.Share(name)) {
 			// A reset was cut short, and has left rights of any age. So the lease has ended until a pass has finished.
 			lease = proto.CloneOf(pass)
-			lease.BeganMs -= int64(pass.TtlMs)
+			lease.BeganMs -= pass.TtlMs
 		}
 		known.Shares = append(known.Shares, &wire.Share{Name: name, Newest: pass, Lease: lease})
 	}
