@@ -12,4 +12,4 @@ Keeping a push's place while it waits was the other option. It would have given 
 
 **Test.** `TestAGatewaysWaitersShareOneCall` and `TestCallsThatWaitLeaveRoomForSearchesAndReports`. With 6,000 waiters on real processes, none of 444 searches failed.
 
-**Cost.** A new call between gateway and leader. A push that is searchable already may wait up to 50 ms for the call that is under way. A gateway has at most 1,536 writes open at one catalog.
+**Cost.** A new call between gateway and leader. A push that is searchable already may wait up to 50 ms for the call that is under way. A gateway has at most 1,024 pushes, and as many other writes, open at one catalog. At first they shared a lane, in which pushes that waited for a slow store would have held up revocations.

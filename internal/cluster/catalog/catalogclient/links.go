@@ -18,15 +18,25 @@ type lane int
 const (
 	otherLane lane = iota
 	searchLane
+	pushLane
 	writeLane
 	waitLane
 	reportLane
 	lanes
 )
 
-// laneRoom leaves an eighth of a link for calls that were given up, and that the catalog has yet to end.
+// laneRoom leaves a sixteenth of a link for calls that were given up, and that the catalog has yet to end.
 var laneRoom = [lanes]int64{
-	searchLane: mux.MaxCalls / 4, writeLane: mux.MaxCalls * 3 / 8, otherLane: mux.MaxCalls / 8, waitLane: mux.MaxCalls / 16, reportLane: mux.MaxCalls / 16,
+	searchLane: mux.MaxCalls / 4, pushLane: mux.MaxCalls / 4, writeLane: mux.MaxCalls / 4,
+	otherLane: mux.MaxCalls * 7 / 64, waitLane: mux.MaxCalls / 16, reportLane: mux.MaxCalls / 64,
+}
+
+// laneOf keeps pushes apart from other writes, so that no revocation waits for a slow store.
+func laneOf(method string, request any) lane {
+	if command, isWrite := request.(*wire.Command); isWrite && command.GetAccept() != nil {
+		return pushLane
+	}
+	return laneOfMethod[method]
 }
 
 var laneOfMethod = map[string]lane{
@@ -66,7 +76,7 @@ func (ls *links) catalogAt(address string) wire.CatalogClient {
 
 // Invoke implements grpc.ClientConnInterface.
 func (l *link) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	room := l.lanes[laneOfMethod[method]]
+	room := l.lanes[laneOf(method, request)]
 	if err := room.Acquire(ctx, 1); err != nil {
 		return status.FromContextError(err).Err()
 	}

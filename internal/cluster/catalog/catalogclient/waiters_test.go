@@ -22,7 +22,7 @@ import (
 
 const deletedRepo = 7
 
-// slowCatalog is the far end of one link. Its log takes no write, and its pushes are visible up to a number.
+// slowCatalog is the far end of one link. Its log takes no write but a revocation, and its pushes are visible up to a number.
 type slowCatalog struct {
 	grpc.ClientConnInterface
 	isOld             bool
@@ -37,7 +37,11 @@ func (s *slowCatalog) Invoke(ctx context.Context, method string, request, respon
 		return status.Error(codes.ResourceExhausted, "too many calls are running")
 	}
 	switch method {
-	case wire.Catalog_Submit_FullMethodName, wire.Catalog_GetRepo_FullMethodName:
+	case wire.Catalog_Submit_FullMethodName:
+		if request.(*wire.Command).GetRevokeTokens() == nil {
+			<-ctx.Done()
+		}
+	case wire.Catalog_GetRepo_FullMethodName:
 		<-ctx.Done()
 	case wire.Catalog_AwaitPush_FullMethodName:
 		for request.(*wire.AwaitPushRequest).PushNumber > s.visible.Load() && ctx.Err() == nil {
@@ -117,5 +121,21 @@ func TestCallsThatWaitLeaveRoomForSearchesAndReports(t *testing.T) {
 		}
 		synctest.Wait()
 		requireSearchesAndReportsWork(t, c)
+	})
+}
+
+func TestNoRevocationWaitsBehindPushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := clientOf(&slowCatalog{})
+		for range mux.MaxCalls {
+			go func() {
+				_, _ = c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{}}})
+			}()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := c.Submit(ctx, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{}}})
+		require.NoError(t, err)
 	})
 }
