@@ -1,6 +1,10 @@
 package repos
 
 import (
+	"iter"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
@@ -46,6 +50,24 @@ func TrailingKey(history uint32) rows.Key { return rows.In(rows.TableTrailing).I
 // HistoryID returns the id of a repository's history at an epoch, or 0.
 func (v *View) HistoryID(parent uint32, epoch uint64) uint32 {
 	return rows.ReadID(v.rows.ValueAt(refKey(parent, api.HistoryRef), epoch))
+}
+
+// HistoryIDs yields the ids of some repositories' histories at an epoch and now, for each that has had one lately. It takes a step for each repository.
+func (v *View) HistoryIDs(parents *roaring.Bitmap, epoch uint64) iter.Seq2[uint32, uint32] {
+	keys := func(yield func(rows.Key) bool) {
+		for parent := range roaring.Values(parents) {
+			if !yield(refKey(parent, api.HistoryRef)) {
+				return
+			}
+		}
+	}
+	return func(yield func(then, now uint32) bool) {
+		for k, stamped := range v.rows.UnderEach(keys) {
+			if !yield(rows.ReadID(v.rows.Version(k, stamped, epoch)), rows.ReadID(v.rows.Version(k, stamped, rows.Now))) {
+				return
+			}
+		}
+	}
 }
 
 // HistoryOf returns the current row of a repository's history, or nil. repo may be nil.

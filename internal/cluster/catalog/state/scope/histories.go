@@ -54,7 +54,7 @@ func (s *scope) ofHistories() (*scope, error) {
 				own.addTo(&own.terms[i], then)
 			}
 		case query.Group:
-			if err := own.chargeHistories(term.group.members.GetCardinality()+term.group.newer.GetCardinality(), cost.CatalogRow); err != nil {
+			if err := own.chargeHistories(term.group.members.GetCardinality()+term.group.newer.GetCardinality(), cost.CatalogSeek); err != nil {
 				return nil, err
 			}
 			own.terms[i] = own.termOfGroup(own.historiesOfGroup(term.group))
@@ -83,11 +83,16 @@ func (s *scope) historyOf(repo uint32) (then, newer uint32) {
 	if repo == 0 {
 		return 0, 0
 	}
-	if id := s.catalog.Repos.HistoryID(repo, s.content); s.couldRead(id) {
-		then = id
+	return s.readableHistories(s.catalog.Repos.HistoryID(repo, s.content), s.catalog.Repos.HistoryID(repo, rows.Now))
+}
+
+// readableHistories is historyOf, given the repository's histories at the snapshot and now.
+func (s *scope) readableHistories(atSnapshot, current uint32) (then, newer uint32) {
+	if s.couldRead(atSnapshot) {
+		then = atSnapshot
 	}
-	if id := s.catalog.Repos.HistoryID(repo, rows.Now); s.catalog.Table.Word(id, s.content) == 0 && s.mayKnow(id) {
-		newer = id
+	if s.catalog.Table.Word(current, s.content) == 0 && s.mayKnow(current) {
+		newer = current
 	}
 	return then, newer
 }
@@ -103,8 +108,8 @@ func (s *scope) historyOfRepo(repo namedTerm) (named namedTerm) {
 
 func (s *scope) historiesOfGroup(of *group) *group {
 	found := &group{members: roaring.New(), newer: roaring.New()}
-	for repo := range roaring.Values(roaring.Or(of.members, of.newer)) {
-		then, newer := s.historyOf(repo)
+	for atSnapshot, current := range s.catalog.Repos.HistoryIDs(roaring.Or(of.members, of.newer), s.content) {
+		then, newer := s.readableHistories(atSnapshot, current)
 		found.members.Add(then)
 		found.newer.Add(newer)
 	}
