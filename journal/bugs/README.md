@@ -23,6 +23,13 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A backup's disk that had filled once stayed full](a-full-backup-stayed-full.md)
 - [Disks that hung held requests without end, and their replicas were never rebuilt](disks-that-hung-held-everything.md)
 - [An endpoint with an empty bucket kept a catalog from starting](an-empty-endpoint-stopped-a-catalog.md)
+- [A deleted repository returned under its old name, and `--exclude` went by that](a-repository-returned-under-its-old-name.md)
+- [After a loss of `--data`, a repository that had left its list was never stale](lost-records-ended-an-orphans-staleness.md)
+- [At a large Gitea, a deleted tag stayed searchable](a-large-giteas-deleted-tag-stayed.md)
+- [`--public` opened a listed fork of a repository that the admin had closed](public-opened-a-listed-fork.md)
+- [GitHub's limit on a query's cost ended every pass of permissions](a-costly-query-ended-every-survey.md)
+- [A transfer between two syncs' organisations deleted the repository](a-transfer-between-syncs-deleted.md)
+- [A second sync gave a closed repository's new commits to its old readers](a-second-sync-gave-old-readers-new-commits.md)
 - [An agent's token couldn't end itself](an-agents-token-could-not-end-itself.md)
 - [A principal's reader lists might never be kept](reader-lists-were-never-kept.md)
 - [A suggestion broke a glob that had a space](a-suggestion-broke-a-glob.md)

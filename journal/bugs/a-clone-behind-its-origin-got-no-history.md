@@ -4,7 +4,7 @@
 
 **Cause.** The indexed commit had been fetched into a scratch repository, and the clone didn't have it.
 
-**Fix.** [Only the clone's own commits are indexed](../evidence-for-readers.md). One that an earlier release fetched is withheld until the clone is pulled. The reproducers now pull.
+**Fix.** [Only the clone's own commits are indexed](../evidence-for-readers.md). One that an earlier release fetched is withheld until the clone is pulled. The reproducers now expect the clone's own commit, with its history and dates, and no later one.
 
 **Cost.** The upgrade step is to pull first.
 

@@ -65,5 +65,5 @@ func (o *Org) polling(owner string) rest {
 func (o *Org) graph(owner string, sent *atomic.Int64) rest {
 	endpoint, t := o.endpoint(), o.transportFor(owner, sent)
 	t.isGraph, t.limit = true, t.limit+" (GraphQL)"
-	return rest{base: strings.TrimSuffix(endpoint.String(), "v3/"), client: &http.Client{Transport: t}, kind: o.Kind}
+	return rest{base: strings.TrimSuffix(endpoint.String(), "v3/"), client: &http.Client{Transport: t}, kind: o.Kind, querySizes: &o.querySizes}
 }

@@ -106,6 +106,8 @@ type Org struct {
 	api     hostAPI
 	// lastReadings is rest.lastReadings for the listings of each pass.
 	lastReadings sync.Map
+	// querySizes is rest.querySizes.
+	querySizes sync.Map
 }
 
 // Open reads the URL of an organisation's web page, or of the host. It sends no request.

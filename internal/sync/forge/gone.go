@@ -16,38 +16,40 @@ import (
 //
 // A listing shows only what its token may see, and shrinks with no error when that token loses a right. So a repository has gone
 // only if its path leads nowhere or to another, or if it has left the organisation or can no longer be fetched.
-// The error is ErrLowRank if the host refuses the token.
-func (o *Org) ConfirmGone(ctx context.Context, was Repo) error {
+// If it has moved to another organisation, it is returned as it is there. The error is ErrLowRank if the host refuses the token.
+func (o *Org) ConfirmGone(ctx context.Context, was Repo) (moved *Repo, _ error) {
 	owner, _, _ := strings.Cut(was.Path, "/")
 	if o.Kind == GitHub && o.isWholeHost() {
 		owners, _, err := o.gitHubOwners(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if !slices.ContainsFunc(owners, func(listed string) bool { return strings.EqualFold(listed, owner) }) {
-			return o.confirmOwnerGone(ctx, owner, owners[0])
+			return nil, o.confirmOwnerGone(ctx, owner, owners[0])
 		}
 	}
 	now, err := o.Get(ctx, was.Path)
 	switch {
 	case hasStatus(err, http.StatusNotFound):
-		return nil
+		return nil, nil
 	case hasStatus(err, http.StatusForbidden):
-		return fmt.Errorf("%w: %w", ErrLowRank, err)
+		return nil, fmt.Errorf("%w: %w", ErrLowRank, err)
 	case err != nil:
-		return err
+		return nil, err
 	case now.ID != was.ID, api.CreatedApart(was.Created, now.Created):
-		return nil
-	case now.hasNoCode, !strings.HasPrefix(strings.ToLower(now.Path), strings.ToLower(o.Folder())):
-		return nil
+		return nil, nil
+	case now.hasNoCode:
+		return nil, nil
+	case !strings.HasPrefix(strings.ToLower(now.Path), strings.ToLower(o.Folder())):
+		return &now, nil
 	}
 	if o.Kind == Gitea {
 		inactive, err := giteaAPI{o}.inactiveOwners(ctx)
 		if err != nil || inactive[now.owner] {
-			return err
+			return nil, err
 		}
 	}
-	return fmt.Errorf("%s still has %s, though it doesn't list it", o, was.Path)
+	return nil, fmt.Errorf("%s still has %s, though it doesn't list it", o, was.Path)
 }
 
 // confirmOwnerGone tells a deleted organisation at GitHub from one that the token has lost. An App asks with its token for another.

@@ -50,6 +50,9 @@ func query(ctx context.Context, api rest, text string, variables map[string]any)
 	failed := map[string]error{}
 	for _, failure := range answer.Errors {
 		err := fmt.Errorf("GraphQL answers %.40s (%.120q)", failure.Type, failure.Message)
+		if failure.Type == "RESOURCE_LIMITS_EXCEEDED" {
+			return nil, nil, fmt.Errorf("%w: %w", errTooCostly, err) // It is no failure of the fields that it names.
+		}
 		if len(failure.Path) == 0 {
 			return nil, nil, err
 		}
@@ -73,9 +76,9 @@ type connection struct {
 	batch int
 }
 
-// selection asks for the page after the cursor in a variable.
-func (c connection) selection(cursor string) string {
-	return fmt.Sprintf("page: %s(first: %d, after: $%s%s) { totalCount pageInfo { hasNextPage endCursor } edges { %s } }", c.field, pageSize, cursor, c.arguments, c.edge)
+// selection asks for a page of some size, after the cursor in a variable.
+func (c connection) selection(size int, cursor string) string {
+	return fmt.Sprintf("page: %s(first: %d, after: $%s%s) { totalCount pageInfo { hasNextPage endCursor } edges { %s } }", c.field, size, cursor, c.arguments, c.edge)
 }
 
 type graphPage[Edge any] struct {
@@ -135,21 +138,29 @@ func readEach[Edge any](ctx context.Context, api rest, c connection, ids []strin
 			all[id], waiting = &paging[Edge]{}, append(waiting, id)
 		}
 	}
+	size := lastSize(api, c)
 	for len(waiting) > 0 {
-		batch := waiting[:min(len(waiting), c.batch)]
-		waiting = waiting[len(batch):]
+		batch := waiting[:min(len(waiting), size.batch)]
 		var declared, fields []string
 		variables := map[string]any{}
 		for i, id := range batch {
 			cursor := fmt.Sprint("after", i)
 			declared = append(declared, fmt.Sprintf("$id%d: ID!, $%s: String", i, cursor))
-			fields = append(fields, fmt.Sprintf("n%d: node(id: $id%[1]d) { ... on %s { %s } }", i, c.on, c.selection(cursor)))
+			fields = append(fields, fmt.Sprintf("n%d: node(id: $id%[1]d) { ... on %s { %s } }", i, c.on, c.selection(size.page, cursor)))
 			variables[fmt.Sprint("id", i)], variables[cursor] = id, all[id].cursor
 		}
 		answers, failed, err := query(ctx, api, fmt.Sprintf("query(%s) {\n%s\n}", strings.Join(declared, ", "), strings.Join(fields, "\n")), variables)
+		if size.shrinksAfter(err, len(batch)) {
+			continue
+		}
+		if errors.Is(err, errTooCostly) { // No query is smaller, so the fault is this one node's.
+			failed, err = map[string]error{"n0": err}, nil
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s.%s: %w", c.on, c.field, err)
 		}
+		size.remember(api, c)
+		waiting = waiting[len(batch):]
 		for i, id := range batch {
 			alias := fmt.Sprint("n", i)
 			var node struct{ Page json.RawMessage }
@@ -176,7 +187,7 @@ func readOne[Edge any](ctx context.Context, api rest, c connection, id string) (
 func readTop[Edge any](ctx context.Context, api rest, c connection) ([]Edge, error) {
 	var read paging[Edge]
 	for {
-		answers, failed, err := query(ctx, api, "query($after: String) {\n"+c.selection("after")+"\n}", map[string]any{"after": read.cursor})
+		answers, failed, err := query(ctx, api, "query($after: String) {\n"+c.selection(pageSize, "after")+"\n}", map[string]any{"after": read.cursor})
 		if err != nil {
 			return nil, atPath(c.field, err)
 		}

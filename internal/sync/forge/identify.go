@@ -86,7 +86,7 @@ func SiteOf(address string) string {
 	return u.Scheme + "://" + strings.ToLower(u.Host)
 }
 
-// Identify returns a Repo that has only its ID and Created, or why the host doesn't tell those.
+// Identify returns a Repo that has only its ID, Created, Path and Reach, or why the host doesn't tell those.
 func (i *Identifier) Identify(ctx context.Context, q Question) (Repo, error) {
 	site := SiteOf(q.URL)
 	if err := cmp.Or(i.failedLately(site), i.failedLately(q.URL)); err != nil && !q.IsAwaited {
@@ -113,7 +113,7 @@ func (i *Identifier) Identify(ctx context.Context, q Question) (Repo, error) {
 			i.kinds.Store(site, api.kind)
 			i.failures.Delete(site)
 			i.failures.Delete(q.URL)
-			return Repo{ID: answer.ID, Created: unixTime(&answer.Created)}, nil
+			return answer.repo(api.kind), nil
 		}
 		if answer.isJSON {
 			failure, failed = errDenied, q.URL
@@ -181,7 +181,31 @@ type described struct {
 	Created      time.Time `json:"created_at"`
 	Message, URL string
 	isJSON       bool
+
+	FullName   string `json:"full_name"`
+	GitLabPath string `json:"path_with_namespace"`
+	Private    bool
+	Visibility string
+	CodeAccess string `json:"repository_access_level"`
+	Owner      struct {
+		ID         int64
+		Visibility string
+	}
 }
+
+func (d described) repo(kind Kind) Repo {
+	repo := Repo{ID: d.ID, Created: unixTime(&d.Created), Path: cmp.Or(d.FullName, d.GitLabPath), Reach: reachOf(d.Visibility)}
+	switch {
+	case kind == Gitea:
+		repo.Reach, repo.owner = giteaReach(d.Private, d.Owner.Visibility), d.Owner.ID
+	case kind == GitLab:
+		repo.Reach = gitLabReach(d.Visibility, d.CodeAccess)
+	}
+	return repo
+}
+
+// MayOpenToMembers reports a Gitea's repository, which its owner's members read unless it is private.
+func (r Repo) MayOpenToMembers() bool { return r.owner != 0 }
 
 // isGiteasRefusal knows Gitea's errors by their link to its API's manual. A site that shows strangers nothing gives no link.
 func (d described) isGiteasRefusal() bool {

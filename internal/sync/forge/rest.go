@@ -44,6 +44,8 @@ type rest struct {
 	onPage func(http.Header)
 	// lastReadings, unless it is nil, keeps the ids of each listing by its path, to stand for the first reading of the next.
 	lastReadings *sync.Map
+	// querySizes has the last querySize of each GraphQL connection that has worked after a cut.
+	querySizes *sync.Map
 }
 
 // call sends a request, which has JSON as its body unless that is nil.

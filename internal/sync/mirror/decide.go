@@ -35,7 +35,8 @@ type facts struct {
 	publicUnchecked, trustSources bool
 	// syncs are the ids of the mirror's sources.
 	syncs []string
-	// selection is --branch and --tag.
+	// history is --history, and selection --branch and --tag.
+	history   api.History
 	selection gitpush.Selection
 	// settings stands for the flags that change what is mirrored of a repository.
 	settings string

@@ -327,7 +327,7 @@ func (w *model) perform(f *facts, next action) error {
 	case identify:
 		f.identified = &identified{err: errDown}
 		if w.hasAPI && onHost != nil && !w.faults() {
-			f.identified, w.answeredBy = &identified{id: int64(onHost.id), created: int64(onHost.id)}, onHost
+			f.identified, w.answeredBy = &identified{Repo: forge.Repo{ID: int64(onHost.id), Created: int64(onHost.id)}}, onHost
 		}
 	case relist:
 		if onHost == nil {

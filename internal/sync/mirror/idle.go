@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -52,6 +53,9 @@ func (f *facts) fingerprint() string {
 	if f.repo == nil || f.target.listed == nil || f.target.listed.Activity == "" || f.epoch == 0 {
 		return ""
 	}
+	if !f.selection.IsEmpty() && f.target.listed.org.Kind == forge.Gitea {
+		return "" // Its listing shows no ref that is made, renamed or deleted on its own pages.
+	}
 	repo := *f.repo
 	lacksHistory := repo.HistoryWithheld || gitpush.DoubtsHistory(&repo, f.target.record.checkedHistory())
 	if repo.Public || repo.Damaged || repo.IsWithheld() || repo.NeedsDates || lacksHistory || f.known.HiddenVersion != "" {
@@ -78,7 +82,7 @@ func (m *Mirror) isIdle(t target) bool {
 	if !t.isAmongMany || t.isOld || t.repo == nil || t.repo.Sync != t.from.syncName() || m.config.Exclude.has(t.name) {
 		return false
 	}
-	f := facts{target: t, known: t.record.get(), repo: t.repo, epoch: m.clusterEpoch.Load(), settings: m.settings}
+	f := facts{target: t, known: t.record.get(), repo: t.repo, epoch: m.clusterEpoch.Load(), selection: m.config.Refs, settings: m.settings}
 	return f.known.InStep != "" && f.known.InStep == f.fingerprint() && !m.checks.isWanted(t.repo)
 }
 

@@ -180,8 +180,9 @@ func (m *matching) match(runner string, deleted []api.FormerName) {
 		}
 	}
 	for _, p := range m.listed {
-		if p.repo == nil && !p.isNew() && m.byName[p.wantedName()] != nil {
-			p.known.Name = p.name // Another has the name that the admin once gave it, but its own may be free.
+		// The name that it had is another's by now, or may be one that its host has dropped.
+		if p.repo == nil && !p.isNew() && (p.listed != nil || m.byName[p.wantedName()] != nil) {
+			p.known.Name = p.name
 		}
 	}
 	for _, p := range m.unlisted {

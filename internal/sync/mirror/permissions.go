@@ -402,7 +402,7 @@ func (k *copier) probeRank(ctx context.Context, survey *forge.Survey) error {
 		if id == 0 || from == nil || from.org.Kind != forge.Gitea || r.known.Standing == left || survey.Repos[id] != nil {
 			continue
 		}
-		if err := from.confirmGone(ctx, origin); errors.Is(err, forge.ErrLowRank) {
+		if _, err := from.confirmGone(ctx, origin); errors.Is(err, forge.ErrLowRank) {
 			return k.config.Permissions.Host.Explain(err)
 		}
 		asked++

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // plan is what a pass works from: a matching whose pairs all have records.
@@ -194,6 +195,12 @@ func (m *Mirror) beginReports(matched *matching, began time.Time) {
 	}
 	for _, from := range m.sources {
 		from.health.begin(from.syncName(), wanted[from], held[from.syncName()], heldByOthers(matched, from, began))
+		// With no record, nothing in this pass would answer for them.
+		for _, repo := range matched.repos {
+			if repo.Sync == from.syncName() && !matched.claimed[repo] && repo.Origin.Sync != "" && !gitpush.IsBlank(repo) {
+				from.health.noteOrphan(repo)
+			}
+		}
 	}
 }
 

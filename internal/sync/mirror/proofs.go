@@ -62,7 +62,7 @@ func (s *step) identify(ctx context.Context, isAwaited bool) *identified {
 		IsDirect: func() bool { return isSameAddress(remote.ExpandURL(ctx, at), at) },
 		Logins:   []func(context.Context, string) string{remote.LoginFor, remote.LoginSentTo},
 	})
-	return &identified{id: repo.ID, created: repo.Created, err: err}
+	return &identified{repo, err}
 }
 
 // isSameAddress passes over a login that git's url.insteadOf has added.
@@ -237,8 +237,8 @@ func (s *step) wasPrivateAs(ctx context.Context) (string, error) {
 	}
 	names := maps.Clone(secrets.moved)
 	maps.DeleteFunc(names, func(sign, _ string) bool { return !git.IsID(sign) })
-	if t.listed == nil {
-		// It has no id to tell by. One that has moved may still be listed at its old path, which is a link or redirects.
+	if t.listed == nil || t.listed.Fork {
+		// No id tells whose commits it has. One that has moved may still be listed at its old path, which is a link or redirects.
 		maps.Copy(names, secrets.byCommit)
 	}
 	found, err := s.ancestors(ctx, slices.Collect(maps.Keys(names)))

@@ -3,8 +3,10 @@ package mirror
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -42,7 +44,7 @@ func followRename(f *facts) action {
 	if f.known.Key == "" {
 		return finish{errIDReused}
 	}
-	if f.renameErr != nil || !isRenamed(f.target, f.known, f.repo) {
+	if f.renameErr != nil || !isRenamed(f.target, f.known, f.repo) || f.awaitsMove() {
 		return nil
 	}
 	if isVouched, question := f.isVouchedFor(); !isVouched {
@@ -61,6 +63,9 @@ func followRename(f *facts) action {
 	if !isSame {
 		f.known.Key, f.known.Name, f.known.Origin = "", f.name, origin
 		return finish{errIDReused}
+	}
+	if !f.copiesReaders && f.changesOwner(f.target.listed.Path) {
+		return setReaders{slices.DeleteFunc(slices.Clone(f.repo.Readers), copied.IsReader)} // They are the old owner's.
 	}
 	origin.Trusted = origin.Trusted && origin.Place == f.origin.Place
 	origin.Place = f.origin.Place

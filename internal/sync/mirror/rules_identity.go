@@ -25,16 +25,15 @@ import (
 
 // identified is the outcome of identify. err is why the host gave no id.
 type identified struct {
-	id      int64
-	created int64
-	err     error
+	forge.Repo
+	err error
 }
 
 // originNow is the target's origin, with the id that its host has listed, or has given during this step.
 func (f *facts) originNow() api.Origin {
 	origin := f.origin
 	if f.identified != nil && f.identified.err == nil {
-		origin.HostID, origin.Created = strconv.FormatInt(f.identified.id, 10), f.identified.created
+		origin.HostID, origin.Created = strconv.FormatInt(f.identified.ID, 10), f.identified.Created
 	}
 	return origin
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -105,5 +106,6 @@ func (f *facts) hasOwnSettings() bool {
 	}
 	isPublicByChoice := repo.Public && (f.known.Remote.isClosed() || f.known.Host.isClosed())
 	hasOwnLinks := repo.WebURL != "" && !gitpush.IsGuess(repo.WebURL)
-	return f.hasAdminsReaders() || repo.Public != f.public || isPublicByChoice || hasOwnLinks || repo.Stars > 0 || repo.Fork || repo.Archived || len(repo.Topics) > 0
+	hasOwnHistory := cmp.Or(repo.History, api.HistoryOff) != cmp.Or(f.history, api.HistoryOff)
+	return f.hasAdminsReaders() || hasOwnHistory || repo.Public != f.public || isPublicByChoice || hasOwnLinks || repo.Stars > 0 || repo.Fork || repo.Archived || len(repo.Topics) > 0
 }

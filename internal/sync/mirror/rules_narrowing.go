@@ -32,11 +32,15 @@ var errAwaitsRemovals = errors.New("its new commits wait for a pass of permissio
 // awaitRemovals keeps new commits from the readers that a repository had before it was closed, or moved to another owner.
 // Only a survey can say who stays, so they wait for the removals of one that has seen it as it is now.
 func awaitRemovals(f *facts) action {
-	if f.relisted == nil || f.repo == nil {
+	switch {
+	case f.repo == nil:
 		return nil
-	}
-	if !f.copiesReaders {
-		return dropSiteWideReaders(f)
+	case f.awaitsMove():
+		return finish{errAwaitsRemovals}
+	case !f.copiesReaders, f.target.onHost() == nil:
+		return dropOutdatedReaders(f)
+	case f.relisted == nil:
+		return nil
 	}
 	if slices.ContainsFunc(f.repo.Readers, f.share.IsOthers) {
 		return finish{errAwaitsRemovals} // A pass of its former share has given those since this one's.
@@ -50,19 +54,54 @@ func awaitRemovals(f *facts) action {
 	return finish{errAwaitsRemovals}
 }
 
-// isSiteWide reports a reader that is given only for a repository's visibility.
-func isSiteWide(reader string) bool {
-	_, group := copied.SplitTeam(reader)
-	return slices.Contains([]string{copied.AccountsGroup, "site/everyone", "site/internal", "site/unrestricted"}, group)
+// changesOwner reports a repository that has copied readers, and that its host has under another owner than its origin says.
+func (f *facts) changesOwner(onHost string) bool {
+	was, now := path.Dir(f.repo.Origin.Place), gitpush.RemotePlace("", path.Dir(onHost))
+	return !strings.HasSuffix(strings.ToLower(was), strings.ToLower(now)) && slices.ContainsFunc(f.repo.Readers, copied.IsReader)
 }
 
-// dropSiteWideReaders is what a sync that makes no surveys can do for a repository that has turned private.
-func dropSiteWideReaders(f *facts) action {
-	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), isSiteWide)
-	if f.relisted.Reach == forge.OnlyGranted && len(kept) < len(f.repo.Readers) {
+// awaitsMove keeps a repository at its old place until the removals of a survey that has seen it at the new one. So its origin
+// tells every other sync whose readers it has.
+func (f *facts) awaitsMove() bool {
+	listed := f.target.listed
+	if !f.copiesReaders || listed == nil || !f.repo.Origin.HasSameID(f.origin) || !f.changesOwner(listed.Path) {
+		return false
+	}
+	return f.surveyed[listed.id()].owner != audienceOf(listed.Path, 0).owner
+}
+
+// dropOutdatedReaders is for a sync that makes no surveys. Before it brings new commits, it takes away the copied readers that
+// the host's answer doesn't bear out. The sync that copies them gives back any that should stay.
+func dropOutdatedReaders(f *facts) action {
+	now := f.relisted
+	if f.identified != nil && f.identified.err == nil && f.repo.Origin.HasSameID(f.originNow()) {
+		now = &f.identified.Repo
+	}
+	if now == nil || now.Path == "" {
+		return nil
+	}
+	isMoved := f.changesOwner(now.Path)
+	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), func(reader string) bool {
+		return copied.IsReader(reader) && (isMoved || isOfKind(reader, earlierGroup) || leastReach(reader, *now) > now.Reach)
+	})
+	if len(kept) < len(f.repo.Readers) {
 		return setReaders{kept}
 	}
 	return nil
+}
+
+// leastReach returns how far a repository must be open for its host to give it a copied reader.
+func leastReach(reader string, repo forge.Repo) forge.Reach {
+	_, group := copied.SplitTeam(reader)
+	switch kind, _, _ := strings.Cut(group, "/"); {
+	case group == copied.AccountsGroup, group == "site/everyone":
+		return forge.Strangers
+	case group == "site/internal", group == "site/unrestricted", kind == "internal":
+		return forge.SignedIn
+	case kind == "org" && repo.MayOpenToMembers():
+		return forge.OwnersMembers
+	}
+	return forge.OnlyGranted
 }
 
 // requireOwnOrigin doesn't let an origin alone bring a target's files into a repository of another name. Shared history

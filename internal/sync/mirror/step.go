@@ -80,7 +80,7 @@ func (m *Mirror) newStep(t target) *step {
 
 func (m *Mirror) factsOf(t target) facts {
 	return facts{
-		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs, selection: m.config.Refs, settings: m.settings,
+		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs, history: m.config.History, selection: m.config.Refs, settings: m.settings,
 		publicUnchecked: m.config.PublicUnchecked, trustSources: m.config.TrustSources, isNamed: t.takeOver && !m.config.IsService,
 		copiesReaders: m.config.Permissions.Host != nil, share: m.config.Permissions.Share, access: map[string]verdict{}, proofs: map[proof]bool{},
 	}

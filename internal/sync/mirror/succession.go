@@ -26,7 +26,8 @@ var errMissing = errors.New("it is missing from its source")
 //
 // Each pass of a sync takes over the checks of all that it has found in step. So one that has made a pass
 // since the loss, and hasn't taken the repository, has lost it too. One that is retired or stale has ended.
-func (m *Mirror) confirmNoOtherMirrors(ctx context.Context, f facts) error {
+// movedTo is the place at which its host now has it, or "".
+func (m *Mirror) confirmNoOtherMirrors(ctx context.Context, f facts, movedTo string) error {
 	from, repo := f.target.from, f.repo
 	if from.org == nil && slices.Contains(m.sourceIDs, repo.Origin.Sync) {
 		return nil // The user has taken it out of its list or folder.
@@ -38,7 +39,7 @@ func (m *Mirror) confirmNoOtherMirrors(ctx context.Context, f facts) error {
 		}
 		if sync.Name == from.syncName() {
 			f.target.record.noteLoss(sync, repo.Name)
-		} else if m.mayMirror(sync, from, repo) {
+		} else if m.mayMirror(sync, from, repo, movedTo) {
 			rivals = append(rivals, sync)
 		}
 	}
@@ -78,15 +79,25 @@ func mayHave(other api.Sync, repo *api.Repo) bool {
 	if filepath.IsAbs(other.Source) {
 		return origin.HostID != "" && origin.Private == 0
 	}
+	return coversPlace(other, origin.Place)
+}
+
+// coversPlace reports a sync of a URL or an organisation that a place on a host belongs to.
+func coversPlace(other api.Sync, place string) bool {
 	folder, isOnHost := strings.CutSuffix(placeOf(strings.TrimSuffix(other.Source, ".git")+"/any"), "any")
-	return isOnHost && strings.HasPrefix(strings.ToLower(origin.Place)+"/", strings.ToLower(folder))
+	return isOnHost && !filepath.IsAbs(other.Source) && strings.HasPrefix(strings.ToLower(place)+"/", strings.ToLower(folder))
 }
 
 // mayMirror reports a live sync of another process that may see more of a repository than a source does.
-func (m *Mirror) mayMirror(other api.Sync, from *source, repo *api.Repo) bool {
+func (m *Mirror) mayMirror(other api.Sync, from *source, repo *api.Repo, movedTo string) bool {
 	isLive := time.Since(other.LastReport).Seconds() < other.StaleAfterSeconds
 	isOwn := slices.Contains(m.sourceIDs, hash(other.Source))
-	if !isLive || isOwn || !mayHave(other, repo) {
+	switch {
+	case !isLive, isOwn:
+		return false
+	case movedTo != "" && coversPlace(other, movedTo):
+		return true
+	case !mayHave(other, repo):
 		return false
 	}
 	login, err := os.ReadFile(m.config.dirOf(other.Source) + loginSuffix)
