@@ -62,9 +62,14 @@ var errStaleKeys = errors.New("the code host's keys can't be fetched")
 
 var errUnknownKey = errors.New("the code host publishes no key with its id and algorithm")
 
+// newKeySet fetches the keys only once a token needs them.
+func newKeySet(url string, client *http.Client, log *slog.Logger) *keySet {
+	return &keySet{url: url, client: client, log: log, extra: rate.NewLimiter(rate.Every(unknownKeyEvery), 1)}
+}
+
 // followKeys fetches the keys now, and again at intervals until ctx ends.
 func followKeys(ctx context.Context, url string, client *http.Client, log *slog.Logger) *keySet {
-	k := &keySet{url: url, client: client, log: log, extra: rate.NewLimiter(rate.Every(unknownKeyEvery), 1)}
+	k := newKeySet(url, client, log)
 	k.refresh(ctx)
 	go func() {
 		for wait.Sleep(ctx, keysEvery) {
@@ -86,6 +91,15 @@ func (k *keySet) parse(ctx context.Context, parser *jwt.Parser, text string) (*j
 		return nil, errStaleKeys
 	}
 	return token, err
+}
+
+// VerifySignature makes it an oidc.KeySet. It returns the token's payload, whose claims the caller checks.
+func (k *keySet) VerifySignature(ctx context.Context, text string) ([]byte, error) {
+	parser := jwt.NewParser(jwt.WithValidMethods(signatures), jwt.WithoutClaimsValidation())
+	if _, err := k.parse(ctx, parser, text); err != nil {
+		return nil, err
+	}
+	return parser.DecodeSegment(strings.Split(text, ".")[1])
 }
 
 func lacksKey(err error) bool {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,6 +23,7 @@ import (
 type openID struct {
 	cfg     ProviderConfig
 	client  *http.Client
+	log     *slog.Logger
 	last    atomic.Pointer[discovery]
 	fetches singleflight.Group
 }
@@ -29,6 +31,7 @@ type openID struct {
 // discovery is a provider's settings, with its keys once they have been needed.
 type discovery struct {
 	provider *oidc.Provider
+	verifier *oidc.IDTokenVerifier
 	endpoint oauth2.Endpoint
 	at       time.Time
 }
@@ -56,6 +59,8 @@ func (o *openID) fetch(ctx context.Context) (*discovery, error) {
 		return nil, err
 	}
 	var settings struct {
+		Issuer      string   `json:"issuer"`
+		Algorithms  []string `json:"id_token_signing_alg_values_supported"`
 		KeysURL     string   `json:"jwks_uri"`
 		AuthMethods []string `json:"token_endpoint_auth_methods_supported"`
 	}
@@ -73,7 +78,9 @@ func (o *openID) fetch(ctx context.Context) (*discovery, error) {
 	if len(settings.AuthMethods) > 0 && !slices.Contains(settings.AuthMethods, "client_secret_basic") {
 		endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
-	return &discovery{provider, endpoint, time.Now()}, nil
+	algorithms := slices.DeleteFunc(settings.Algorithms, func(name string) bool { return !slices.Contains(signatures, name) })
+	verifier := oidc.NewVerifier(settings.Issuer, newKeySet(settings.KeysURL, o.client, o.log), &oidc.Config{ClientID: o.cfg.ClientID, SupportedSigningAlgs: algorithms})
+	return &discovery{provider, verifier, endpoint, time.Now()}, nil
 }
 
 func (o *openID) endpoint(ctx context.Context) (oauth2.Endpoint, error) {
@@ -99,7 +106,7 @@ func (o *openID) account(ctx context.Context, token *oauth2.Token, nonce string)
 		return account{}, err
 	}
 	text, _ := token.Extra("id_token").(string)
-	identity, err := found.provider.Verifier(&oidc.Config{ClientID: o.cfg.ClientID}).Verify(ctx, text)
+	identity, err := found.verifier.Verify(ctx, text)
 	if err != nil {
 		return account{}, err
 	}

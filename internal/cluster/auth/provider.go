@@ -131,7 +131,7 @@ func NewProvider(cfg ProviderConfig, secret func() string, signer Signer, log *s
 	cfg.URL, cfg.PublicURL = strings.TrimSuffix(cfg.URL, "/"), strings.TrimSuffix(cfg.PublicURL, "/")
 	sum := sha256.Sum256([]byte(cfg.Kind + " " + cfg.URL))
 	p := &Provider{cfg: cfg, secret: secret, client: newProviderClient(), signer: signer, log: log, fingerprint: hex.EncodeToString(sum[:8])}
-	p.issuer, p.protocol = PlainURL(cfg.URL), &openID{cfg: cfg, client: p.client}
+	p.issuer, p.protocol = PlainURL(cfg.URL), &openID{cfg: cfg, client: p.client, log: log}
 	switch cfg.Kind {
 	case Gitea:
 		// Gitea gives a token all of its user's rights, unless it names a scope of the API.

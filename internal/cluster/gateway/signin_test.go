@@ -102,6 +102,12 @@ func TestASignInBegunOnOneGatewayEndsOnAnother(t *testing.T) {
 	}
 }
 
+func TestAKeyOfAnUnknownCurveStopsNoSignIn(t *testing.T) {
+	c, host := startWithProvider(t, auth.OIDC)
+	host.OtherKeys = []map[string]any{{"kty": "EC", "kid": "odd", "crv": "secp256k1", "x": "AQAB", "y": "AQAB"}}
+	c.ok("", "GET session", "", c.signInAtProvider()...)
+}
+
 func TestNoCodeOrStateSignsInTwice(t *testing.T) {
 	tier.Integration(t)
 	for _, kind := range []string{auth.GitHub, auth.GitLab} {

@@ -45,6 +45,8 @@ type Host struct {
 	Claims, Settings map[string]any
 	// Key signs identity tokens. The published key stays the first.
 	Key *rsa.PrivateKey
+	// OtherKeys are published beside it.
+	OtherKeys []map[string]any
 	// Instead, if set, answers every request.
 	Instead http.HandlerFunc
 	// Requests counts all that it has had.
@@ -73,7 +75,7 @@ func NewHost(t testing.TB, kind, publicURL string) *Host {
 		mux.HandleFunc("GET /oauth/userinfo", h.user)
 		mux.HandleFunc("GET /oauth/discovery/keys", func(w http.ResponseWriter, _ *http.Request) {
 			modulus := base64.RawURLEncoding.EncodeToString(key.N.Bytes())
-			send(w, http.StatusOK, object{"keys": []object{{"kty": "RSA", "kid": "k", "use": "sig", "alg": "RS256", "e": "AQAB", "n": modulus}}})
+			send(w, http.StatusOK, object{"keys": append([]object{{"kty": "RSA", "kid": "k", "use": "sig", "alg": "RS256", "e": "AQAB", "n": modulus}}, h.OtherKeys...)})
 		})
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
