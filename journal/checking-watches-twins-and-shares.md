@@ -16,7 +16,7 @@ Reading found three faults, and the random runs found none of them.
 The other way to mend the feeds was a key for each token that lists them. That needs a second token checked at each read, where hiding needs nothing new.
 
 The mending of tokens has a price. While an organisation keeps failing, no one's tokens are deleted for leaving, though they get 401.
-So it covers only what used to end the pass. A team or a repository that fails three times can still cost the tokens of those who read nothing else.
+So it covers only what used to end the pass. A failing team or repository [was added later](bugs/a-failing-team-deleted-tokens.md).
 
 ## What held
 

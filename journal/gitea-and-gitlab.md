@@ -52,7 +52,7 @@ The listing adds 0.2. The repositories of a user who is deactivated still wait f
 | **GraphQL, and REST for a project with a row in doubt** | Chosen |
 
 Whether a user is locked is in the rows of groups, seats and accounts, which a survey reads anyway. `pending_members` names those who await approval. If either API fails, the project is read as before, so a wrong guess at GitLab's schema costs only time.
-The query's fields were checked against GitLab's source, but **no real GitLab has answered it.** The waiting list gives names and no ids, so a user who is renamed during a pass could be missed on it.
+The query's fields were checked against GitLab's source, but **no real GitLab has answered it.** The waiting list gives names and no ids, so it is [read twice](bugs/a-renamed-member-skipped-the-waiting-list.md).
 
 That cut a pass over 10,000 projects in 500 groups from 11,100 requests to about 1,500, of which the groups take 1,000. It wasn't enough. Polls leave the passes a part that shrinks evenly through the hour, but a pass comes in one piece.
 One that began at half past found too little, and waited for the next window. So a pass now claims what two such passes take, and listings and polls leave what is still undrawn of that.

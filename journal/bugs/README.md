@@ -23,6 +23,9 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A backup's disk that had filled once stayed full](a-full-backup-stayed-full.md)
 - [Disks that hung held requests without end, and their replicas were never rebuilt](disks-that-hung-held-everything.md)
 - [An endpoint with an empty bucket kept a catalog from starting](an-empty-endpoint-stopped-a-catalog.md)
+- [One key of an unknown curve stopped all sign-ins](an-odd-key-stopped-all-sign-ins.md)
+- [A GitLab member who awaited approval could read, if they were renamed during a pass](a-renamed-member-skipped-the-waiting-list.md)
+- [A team that kept failing cost its members their tokens](a-failing-team-deleted-tokens.md)
 - [A deleted repository returned under its old name, and `--exclude` went by that](a-repository-returned-under-its-old-name.md)
 - [After a loss of `--data`, a repository that had left its list was never stale](lost-records-ended-an-orphans-staleness.md)
 - [At a large Gitea, a deleted tag stayed searchable](a-large-giteas-deleted-tag-stayed.md)

@@ -47,8 +47,12 @@ func (r *gitLabReading) readProjectMembers(ctx context.Context, projects []gitLa
 	rowsOf, waiting := map[int64][]gitLabRow{}, map[string]bool{}
 	// Up to a page of projects costs little by REST.
 	if len(projects) > pageSize {
+		// The lists give only names. A user who is renamed meanwhile is on one of the two readings by the name that the rows have.
+		unread := r.readWaitingLists(ctx, projects, waiting)
 		rowsOf = r.queryRows(ctx, projects)
-		waiting = r.readWaitingLists(ctx, projects, rowsOf)
+		for _, id := range append(unread, r.readWaitingLists(ctx, projects, waiting)...) {
+			delete(rowsOf, id)
+		}
 	}
 	return forEach(ctx, projects, func(ctx context.Context, p gitLabProject) (err error) {
 		rows, isQueried := rowsOf[p.ID]
@@ -111,16 +115,15 @@ func queryRowsOf(ctx context.Context, graph rest, projects []gitLabProject) (map
 	return rowsOf, nil
 }
 
-// readWaitingLists returns the names of the users with a membership that awaits approval. It comes after the rows, so that it covers
-// the newest. Where a top-level group's list can't be read, it deletes the rows of that group's projects.
-func (r *gitLabReading) readWaitingLists(ctx context.Context, projects []gitLabProject, rowsOf map[int64][]gitLabRow) map[string]bool {
-	waiting := map[string]bool{}
+// readWaitingLists adds the names of the users with a membership that awaits approval.
+// It returns the projects whose top-level group's list can't be read.
+func (r *gitLabReading) readWaitingLists(ctx context.Context, projects []gitLabProject, waiting map[string]bool) (unread []int64) {
 	if r.hasSeenRow && !r.hasSeenState {
-		return waiting
+		return nil
 	}
 	byTop := map[string][]int64{}
 	for _, p := range projects {
-		if p.Namespace.Kind == "group" && len(rowsOf[p.ID]) > 0 {
+		if p.Namespace.Kind == "group" {
 			top, _, _ := strings.Cut(p.Path, "/")
 			byTop[top] = append(byTop[top], p.ID)
 		}
@@ -132,14 +135,12 @@ func (r *gitLabReading) readWaitingLists(ctx context.Context, projects []gitLabP
 				waiting[member.Username] = true
 			}
 			if err != nil {
-				for _, id := range byTop[top] {
-					delete(rowsOf, id)
-				}
+				unread = append(unread, byTop[top]...)
 			}
 		})
 		return nil
 	})
-	return waiting
+	return unread
 }
 
 // settle completes a project's rows, unless one that would give a right is in doubt.

@@ -3,6 +3,7 @@ package forge
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -23,16 +24,24 @@ func TestProjectsThatAreReadInBatchesAdmitExactlyThoseWhoCanRead(t *testing.T) {
 			return true
 		}
 	}
+	var hasRows atomic.Bool
+	renaming := func(w http.ResponseWriter, r *http.Request) bool {
+		if isQuery := strings.HasSuffix(r.URL.Path, "/graphql"); isQuery || strings.HasSuffix(r.URL.Path, "/projects") {
+			hasRows.Store(isQuery)
+		}
+		return hasRows.Load() && answering("/pending_members", http.StatusOK, `[{"username": "renamed"}]`)(w, r)
+	}
 	for name, c := range map[string]struct {
 		trouble  func(http.ResponseWriter, *http.Request) bool
 		pageSize int
 	}{
-		"nothing fails":            {},
-		"rows take several pages":  {pageSize: 1},
-		"GraphQL is refused":       {trouble: answering("/graphql", http.StatusForbidden, "{}")},
-		"GraphQL lacks projects":   {trouble: answering("/graphql", http.StatusOK, `{"data": {"projects": {"nodes": []}}}`)},
-		"GraphQL fails in part":    {trouble: answering("/graphql", http.StatusOK, `{"data": {"projects": null}, "errors": [{"path": ["projects"]}]}`)},
-		"the waiting list is shut": {trouble: answering("/pending_members", http.StatusNotFound, "{}")},
+		"nothing fails":              {},
+		"rows take several pages":    {pageSize: 1},
+		"GraphQL is refused":         {trouble: answering("/graphql", http.StatusForbidden, "{}")},
+		"GraphQL lacks projects":     {trouble: answering("/graphql", http.StatusOK, `{"data": {"projects": {"nodes": []}}}`)},
+		"GraphQL fails in part":      {trouble: answering("/graphql", http.StatusOK, `{"data": {"projects": null}, "errors": [{"path": ["projects"]}]}`)},
+		"those who wait are renamed": {trouble: renaming},
+		"the waiting list is shut":   {trouble: answering("/pending_members", http.StatusNotFound, "{}")},
 	} {
 		for _, isAdmin := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {

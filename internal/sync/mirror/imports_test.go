@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/mirror"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -127,6 +128,22 @@ func TestAPathThatChangesHandsAndBackGivesItsReadersNothing(t *testing.T) {
 	g.mu.Unlock()
 	g.spur.BeforePush = func() { t.Error("the other project's commit is pushed") }
 	g.syncsTo("o/r0", files{"a": "own"})
+}
+
+func TestAPathThatChangesHandsTwiceInOneStepGivesItsReadersNothing(t *testing.T) {
+	knownbug.Expect(t, "a fork that leaves a path only while its id is asked for reaches the readers", "the fork's files")
+	g := newGroup(t, 1, "")
+	g.pass()
+	g.spur.Share("o/r0")
+	host := *g.serve.Load()
+	g.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		g.mu.Lock()
+		g.isLent = true
+		g.mu.Unlock()
+		host.ServeHTTP(rw, r)
+	})
+	_ = g.once()
+	require.NotEqual(t, files{"a": "other"}, g.spur.Readable("o/r0"), "the fork's files")
 }
 
 func TestRepositoriesMaySwapNames(t *testing.T) {

@@ -31,7 +31,7 @@ type rights struct {
 	knowsOnlyGrantees bool
 	// sparedOwners begin the places, in lower case, of the repositories of organisations that are spared whole.
 	sparedOwners []string
-	// mayHideAccounts says that someone who is off the roster may only be of an organisation that is down.
+	// mayHideAccounts says that someone who is off the roster may only be of an organisation, a team or a repository that fails.
 	mayHideAccounts bool
 	// doubt is why nothing may be granted or renewed, or nil. emptied is why some parts admit no one, or nil.
 	doubt, emptied error
@@ -51,6 +51,7 @@ type repoRights struct {
 func rightsOf(survey *forge.Survey, names naming, isLinked bool, failedBefore []string, placeOf func(path string) string) *rights {
 	r := &rights{naming: names, knowsOnlyGrantees: survey.AccountsAreGrantees, teams: map[string][]string{}, repos: map[string]repoRights{}, sparedTeams: map[string]bool{}}
 	for _, part := range slices.Sorted(maps.Keys(survey.Failed)) {
+		r.mayHideAccounts = r.mayHideAccounts || !strings.HasPrefix(part, forge.OwnerPart(""))
 		if slices.Contains(failedBefore, part) {
 			r.emptied = errors.Join(r.emptied, fmt.Errorf("%s admits no one, since it has failed twice running, or as the lease runs out: %w", part, survey.Failed[part]))
 			continue
@@ -66,7 +67,7 @@ func rightsOf(survey *forge.Survey, names naming, isLinked bool, failedBefore []
 	for _, team := range []string{api.RosterTeam, r.Accounts()} {
 		r.teams[team], r.sparedTeams[team] = accounts, r.doubt != nil && survey.AccountsAreGrantees
 	}
-	r.mayHideAccounts = survey.HasSilentOwner && survey.AccountsAreGrantees
+	r.mayHideAccounts = (r.mayHideAccounts || survey.HasSilentOwner) && survey.AccountsAreGrantees
 	if r.mayHideAccounts && r.Share != "" {
 		r.sparedTeams[r.Accounts()] = true // It gives no right, and keeps other shares from deleting their tokens.
 	}

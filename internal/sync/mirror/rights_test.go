@@ -99,6 +99,15 @@ func TestAFailureThatMayHideAccountsSparesTheRoster(t *testing.T) {
 	require.Empty(t, gone)
 }
 
+func TestATeamThatKeepsFailingCostsNoOneTheirTokens(t *testing.T) {
+	survey, hidden := usualSurvey(), []string{"host:3"}
+	survey.Failed["team/8"], survey.AccountsAreGrantees = errDown, true
+	r := rightsIn(survey, "team/8")
+	require.Equal(t, hidden, r.leaving(api.RosterTeam, hidden), "the lease is renewed, so they mustn't read")
+	_, gone := r.absences(hidden, hidden)
+	require.Empty(t, gone)
+}
+
 func TestAnOrganisationThatIsDownCostsNoOneTheirTokens(t *testing.T) {
 	survey, part, hidden := usualSurvey(), forge.OwnerPart("other"), []string{"host:3"}
 	survey.Failed[part], survey.HasSilentOwner, survey.AccountsAreGrantees = errDown, true, true
