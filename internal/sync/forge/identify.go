@@ -195,10 +195,10 @@ type described struct {
 
 func (d described) repo(kind Kind) Repo {
 	repo := Repo{ID: d.ID, Created: unixTime(&d.Created), Path: cmp.Or(d.FullName, d.GitLabPath), Reach: reachOf(d.Visibility)}
-	switch {
-	case kind == Gitea:
+	switch kind {
+	case Gitea:
 		repo.Reach, repo.owner = giteaReach(d.Private, d.Owner.Visibility), d.Owner.ID
-	case kind == GitLab:
+	case GitLab:
 		repo.Reach = gitLabReach(d.Visibility, d.CodeAccess)
 	}
 	return repo

@@ -169,8 +169,9 @@ func (s *Source) ownFindings(ctx context.Context, c *client.Client, before *api.
 	}
 	if pushed.Repo == "" {
 		_, headErr := clone.Head(ctx)
+		isReadable := headErr == nil
 		isVoucher := IsShared(before) && before.Origin.Place == s.Origin.Place && before.Evidence != api.EvidenceOrigin && s.hasNoteOf(ctx, before)
-		if !isVoucher || before.IsWithheld() || headErr != nil || isNarrow(ctx, clone) || clone.HasOnABranch(ctx, before.AcknowledgedCommit) {
+		if !isVoucher || before.IsWithheld() || !isReadable || isNarrow(ctx, clone) || clone.HasOnABranch(ctx, before.AcknowledgedCommit) {
 			return nil, nil
 		}
 		return []api.Finding{{Commit: before.AcknowledgedCommit, Lost: true}}, ctx.Err()

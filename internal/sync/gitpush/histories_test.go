@@ -348,7 +348,7 @@ var upsets = map[string]func(*history){
 	"a hook pushes": func(h *history) {
 		if !h.hasForeignFiles() {
 			h.Commit(h.newFile("own-"))
-			h.pushAs(func(source *gitpush.Source) { source.IsHook = true }, h.options)
+			_, _ = h.pushAs(func(source *gitpush.Source) { source.IsHook = true }, h.options) // The oracle judges a refused push too.
 		}
 	},
 	"the last release pushes": func(h *history) { h.runOther(func() { h.server.pushAsLastRelease(h.Path) }) },

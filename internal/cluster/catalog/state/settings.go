@@ -95,7 +95,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	}
 	opened := readmitted(repo, refs)
 	if repos.AddsReaders(repo, c) {
-		opened = append(refs, repo)
+		opened = slices.Concat(refs, []*wire.Repo{repo})
 	}
 	t.embargoes.Begin(opened, t.meta.Epoch) // At another epoch the same list may have stood for other people.
 	history, awaitsHistory := t.prepareHistory(repo, c)

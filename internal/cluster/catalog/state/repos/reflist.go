@@ -14,6 +14,7 @@ import (
 // number.
 type RefList []ListedRef
 
+// ListedRef is an element of a RefList.
 type ListedRef struct {
 	Name string
 	ID   uint32
