@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,8 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // sibling returns another repository of the same owner.
@@ -325,4 +328,22 @@ func cursorRepeatsNoSharedPatch(w *patchWorld) {
 	require.NoError(w, err)
 	require.Len(w, rest.Results, 1)
 	require.Equal(w, "b", rest.Results[0].Locations[0].Path)
+}
+
+func TestAFeedHasAnImportsFirstPartThoughManyEventsCameMeanwhile(t *testing.T) {
+	knownbug.Expect(t, "a feed takes its newest events by the epochs of an import's parts", "the import's event is not in the feed")
+	cluster := harness.Up(t, "--shards=1", "--nodes=1", "--replicas=1")
+	w := &patchWorld{T: t, cluster: cluster, owner: "o", repo: "o/r"}
+	w.admin = w.clientWith(cluster.AdminToken)
+	other, watch := w.sibling("other"), w.watchAs(w.admin, "secret")
+	other.beginWithSecret()
+	w.begin("c2")
+	w.pushPart("", mainline("c1", "", 1), added("first", "secret"))
+	var many []api.PushLine
+	for i := range 50 {
+		many = append(many, added(fmt.Sprint(i), "secret"))
+	}
+	other.commit("c3", many...)
+	w.pushHistory("c1", mainline("c2", "c1", 2))
+	require.Contains(t, watch.feed(), "first at c1 page", "the import's event is not in the feed")
 }
