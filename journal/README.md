@@ -31,6 +31,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [refs-in-the-catalog](refs-in-the-catalog.md) | Why a branch or tag is a hidden repository, and how `ref:` is resolved |
 | [history](history.md) | Why a history is a hidden repository of patches, how a rewrite withholds it, and what it costs other searches |
 | [watches](watches.md) | Why a watch is a saved query that runs when it is read, how a page comes in order of arrival, and when a feed ends |
+| [a-patch-arrives-once](a-patch-arrives-once.md) | How a patch keeps its event through pulls, rewrites and parts, and how stored histories are put right |
 | [groups-of-repositories](groups-of-repositories.md) | How globs, subgroups and topics become sets of ids without passing a hidden name |
 | [searching-refs](searching-refs.md) | How shards keep branches and tags out of ordinary searches, and why a ref search is an ordinary scan |
 | [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |

@@ -101,6 +101,18 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [One tag in a large group was too many refs](one-tag-in-a-large-group.md)
 - [Pushes that waited cut their gateway off from every catalog](waiting-pushes-cut-a-gateway-off.md)
 - [The benchmark of a full catalog hung](full-catalog-benchmark-hung.md)
+- [A follower opened a history that the admin had closed](a-follower-opened-a-closed-history.md)
+- [`-repo:` told anyone a purged commit's id](a-negated-repo-told-a-purged-commit.md)
+- [A push token kept a purged history searchable](a-push-token-kept-a-purged-history.md)
+- [A search for a secret was empty and complete, though it left out repositories](history-answers-hid-what-they-left-out.md)
+- [Merged commits had their merge's date, and merges within branches had no lines](merged-commits-lacked-dates-and-lines.md)
+- [A watch passed over matches in silence](a-watch-passed-over-matches.md)
+- [A feed dropped events, and dated them by their commits](a-feed-dropped-and-misdated-events.md)
+- [Old keys were reported as new](old-keys-were-reported-as-new.md)
+- [A slower pusher cut a finished history back](a-slower-pusher-cut-a-history-back.md)
+- [A past date's pages skipped a repository, ended at a rename, and blamed a slow replica on the query](a-past-date-had-a-path-of-its-own.md)
+- [Sums, patches, pages and lag of histories were wrong at their edges](histories-were-wrong-at-their-edges.md)
+- [One odd tree stopped a history for good, and one killed git for an hour](one-odd-tree-stopped-a-history.md)
 
 ## Since 5d20ddae
 
