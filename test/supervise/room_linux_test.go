@@ -60,6 +60,11 @@ func newCramped(t *testing.T, shards, replicas int, sizes ...int) *cramped {
 		require.NoError(t, os.Mkdir(m.Dir, 0o700))
 		require.NoError(t, syscall.Mount("none", m.Dir, "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", sizes[i])))
 	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.describe()
+		}
+	})
 	c.StartAll()
 	c.AwaitHealthy()
 	c.pushCanary()
@@ -69,6 +74,18 @@ func newCramped(t *testing.T, shards, replicas int, sizes ...int) *cramped {
 func (c *cramped) status(ctx context.Context) (status api.Status, err error) {
 	body, err := c.admin.JSON(ctx, http.MethodGet, "/api/v1/status", nil)
 	return status, errors.Join(err, json.Unmarshal(body, &status))
+}
+
+func (c *cramped) describe() {
+	status, err := c.status(context.Background())
+	c.t.Logf("the status has %+v, and %+v: %v", status.Shards, status.Machines, err)
+	for _, m := range c.Members(harness.Shard) {
+		sizes := map[string]int64{}
+		for path, size := range harness.Files(m.Dir) {
+			sizes[filepath.Base(filepath.Dir(path))+"/*"+filepath.Ext(path)] += size >> 10
+		}
+		c.t.Logf("%s has these KiB: %v", m.Name, sizes)
+	}
 }
 
 func (c *cramped) awaitStatus(what string, holds func(api.Status) bool) {

@@ -26,6 +26,8 @@ const (
 	smallOwnersPart = 64
 	// Beyond their reserve, refilings may take one part in refilingsPart of the room.
 	refilingsPart = 4
+	// A refiling of up to smallRefiling files for each shard never waits. It takes no more than a deletion's tidying may.
+	smallRefiling = 64
 	// reclaimTime is for the merge that drops a full shard's expired rows.
 	reclaimTime = 45 * time.Second
 	// spaceCheck is how often the room is worked out. A push may be in no report and no backlog for periodsUnreported of those.
@@ -179,7 +181,7 @@ func (m measures) promised() float64 {
 }
 
 // admitRefiling counts a refiling, and reports whether it may begin now.
-func (q *quotas) admitRefiling(work refiling.Work) bool {
+func (q *quotas) admitRefiling(work refiling.Work, shards int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.space == nil {
@@ -190,7 +192,7 @@ func (q *quotas) admitRefiling(work refiling.Work) bool {
 	for _, p := range q.periods {
 		coming += p.refiled
 	}
-	if coming > q.space.RefilingReserve+max(0, q.space.Room-q.pending)/refilingsPart {
+	if work.Files > uint64(smallRefiling*shards) && coming > q.space.RefilingReserve+max(0, q.space.Room-q.pending)/refilingsPart {
 		return false
 	}
 	q.periods[0].refiled += need
@@ -233,7 +235,7 @@ func (r *replica) postponeWithoutRoom(change *wire.SetRepo) {
 		work = v.Refilings.WorkOf(change)
 		return nil
 	})
-	if work.Files > 0 && !r.quotas.admitRefiling(work) {
+	if work.Files > 0 && !r.quotas.admitRefiling(work, r.state.Meta().Cluster.Serving().Len()) {
 		change.PostponeRefilingUs = uint64((r.SnapshotAge + min(r.SnapshotAge, reclaimTime)).Microseconds())
 	}
 }

@@ -170,13 +170,14 @@ func TestRefilingsTakeTheirReserveAndAPartOfTheRoomAndThenWait(t *testing.T) {
 		}
 	}
 	observe(price, 0, refiling.Work{})
-	require.True(t, q.admitRefiling(work))
-	require.False(t, q.admitRefiling(work))
+	require.True(t, q.admitRefiling(work, 1))
+	require.False(t, q.admitRefiling(work, 1))
 	observe(price, 0, work)
-	require.False(t, q.admitRefiling(work))
+	require.False(t, q.admitRefiling(work, 1))
 	observe(0, refilingsPart*price, refiling.Work{})
-	require.True(t, q.admitRefiling(work))
-	require.False(t, q.admitRefiling(refiling.Work{Files: 1}))
+	require.True(t, q.admitRefiling(work, 1))
+	require.False(t, q.admitRefiling(refiling.Work{Files: smallRefiling + 1}, 1))
+	require.True(t, q.admitRefiling(refiling.Work{Files: smallRefiling}, 1))
 
 	observe(0, price, work)
 	pushOf := func(id string) *wire.Command { return &wire.Command{Id: []byte(id)} }

@@ -177,7 +177,7 @@ func (r *replica) seekRoom() {
 			continue
 		}
 		stats := r.engine.Stats()
-		growth := int64(twin.Size+twin.Size/copySlack) - int64(stats.IndexBytes-stats.UnwrittenBytes)
+		growth := int64(twin.Size+twin.Size/copySlack) - int64(stats.WrittenBytes())
 		if !r.feed.cutsIntoReserve(growth) {
 			r.life.fail(errOutrun)
 		}

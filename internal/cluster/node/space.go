@@ -182,7 +182,7 @@ func (r *replica) books() room.Replica {
 // passingBytes returns the bytes in its folder that are no part of it: what merges are writing or have replaced, and slices.
 func (r *replica) passingBytes() uint64 {
 	stats, inFolder := r.engine.Stats(), folderBytes(r.host.dir)
-	return inFolder - min(inFolder, stats.IndexBytes-stats.UnwrittenBytes)
+	return inFolder - min(inFolder, stats.WrittenBytes())
 }
 
 // dropReplaced follows a merge. Its inputs stay until the next save, and on a crowded disk the next merge needs their room.

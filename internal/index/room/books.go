@@ -15,7 +15,7 @@ const (
 type Replica struct {
 	// Passing is what its folder will give back, such as the files of a merge that is under way.
 	Passing int64
-	// Unwritten is its content that is still in memory.
+	// Unwritten is what is still in memory, in bytes of content.
 	Unwritten int64
 	// Merge is what its largest merge needs.
 	Merge int64

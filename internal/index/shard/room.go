@@ -20,12 +20,15 @@ func (s *Shard) SetAccount(account *room.Account) { s.merger.account = account }
 // SetCrowded says whether room is so short that dead bytes are worth a merge, even if they are a small share of their part.
 func (s *Shard) SetCrowded(isCrowded bool) { s.policy.crowded.Store(isCrowded) }
 
+// WrittenBytes is the part of IndexBytes that was made on disk.
+func (s Stats) WrittenBytes() uint64 { return s.IndexBytes - s.UnwrittenBytes - s.UnwrittenRuns }
+
 // Room returns what the shard adds to the books of its disk, if so many of its RunBytes are dead. It leaves out what is passing.
 func (s Stats) Room(deadRows uint64) room.Replica {
 	dead := int64(min(deadRows, s.RunBytes))
 	live := int64(s.RunBytes) - dead
 	return room.Replica{
-		Unwritten: int64(s.UnwrittenContent),
+		Unwritten: int64(s.UnwrittenContent + s.UnwrittenRuns/room.PerByte),
 		Merge:     max(int64(s.IndexBytes-s.RunBytes), room.PerMergedRowByte*live),
 		Refiling:  max(0, live-dead),
 	}
@@ -93,7 +96,11 @@ func costOfRuns(inputs []run, horizon uint64) mergeCost {
 func costOfContents(inputs []content, output mergeOutput) mergeCost {
 	cost := mergeCost{memory: contentMergeMemory(inputs), disk: room.Need{Work: room.Merges}}
 	for _, c := range inputs {
-		cost.disk.Peak += c.Size() - min(c.dead, c.Size())
+		kept := c.Size() - min(c.dead, c.Size())
+		if !c.Indexed() {
+			kept *= room.PerByte
+		}
+		cost.disk.Peak += kept
 		cost.reclaims = cost.reclaims || c.dead > 0
 	}
 	if inputs[0].Outdated() {

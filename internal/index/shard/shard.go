@@ -43,9 +43,9 @@ type Stats struct {
 	Blobs, ContentBytes, IndexBytes uint64
 	// RunBytes and UnwrittenBytes are the parts of IndexBytes that hold locations, and that are content in memory.
 	RunBytes, UnwrittenBytes uint64
-	// UnwrittenContent is the latter's part of ContentBytes.
-	UnwrittenContent uint64
-	Segments, Runs   int
+	// UnwrittenContent is the part of ContentBytes that is in memory or has no index yet, and UnwrittenRuns that of RunBytes which is in memory.
+	UnwrittenContent, UnwrittenRuns uint64
+	Segments, Runs                  int
 	// Events counts the rows of the runs.
 	Events int
 	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Unsearchable says

@@ -134,6 +134,8 @@ func newVersion(contents []content, runs []run) *version {
 			v.unwritten += c.Size()
 			v.stats.UnwrittenBytes = uint64(v.unwritten)
 			v.stats.UnwrittenContent += uint64(c.RawBytes())
+		} else if !c.Indexed() {
+			v.stats.UnwrittenContent += uint64(c.TextBytes()) // Its index is yet to be written.
 		}
 		if c.Outdated() {
 			v.outdated = true
@@ -149,6 +151,7 @@ func newVersion(contents []content, runs []run) *version {
 			v.pushedInMemory += r.Size()
 		}
 	}
+	v.stats.UnwrittenRuns = uint64(v.runsInMemory)
 	v.stats.Segments, v.stats.Runs, v.stats.Events = len(contents), len(runs), v.stack.Len()
 	return v
 }

@@ -201,7 +201,7 @@ func (p *planner) add(shard uint32, n *node, role *wire.StandIn) {
 	n.load += p.sizeOf(shard)
 	n.restoring++
 	n.disk.replicas++
-	n.disk.incoming += p.disks.replicaBytes
+	p.disks.expect(n.disk)
 	set := p.sets.At(shard)
 	if home := role.GetHome(); home != "" && home != n.name {
 		set.standIns = append(slices.Clip(set.standIns), &wire.StandIn{Node: n.name, Home: home, Processes: role.Processes})

@@ -60,10 +60,11 @@ func (p *planner) takesMore(n *node) bool {
 }
 
 // hasRoom reports whether a node's disk has the space for so many more replicas, as far as is known.
-// They must leave its standing reserve free, and at least the size of some spare ones.
+// They must leave free the size of some spare ones, and the reserve that the disk has with one more, and some room for pushes beside that.
 func (p *planner) hasRoom(n *node, replicas, spares int64) bool {
-	d, size := n.disk, p.disks.replicaBytes
-	return !d.isKnown || d.Usable()-d.incoming >= replicas*size+max(d.Reserve(), spares*size)
+	books, size := n.disk.Books, p.disks.replicaBytes
+	books.Add(p.disks.reserveOf(1))
+	return !n.disk.isKnown || books.Usable()-n.disk.incoming >= replicas*size+max(books.Reserve()+size/replicasPerQuota, spares*size)
 }
 
 // lacksRoomFor reports whether a replica that doesn't serve is unlikely to on its disk.

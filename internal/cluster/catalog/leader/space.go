@@ -53,6 +53,8 @@ type disks struct {
 	// replicaBytes is the size of the largest replica, and bytesPerShare that of a replica of all hashes. Hashing fills all about evenly.
 	replicaBytes  int64
 	bytesPerShare float64
+	// merge and refiling are the most that any replica adds to a reserve.
+	merge, refiling int64
 }
 
 // disks works the account out from the last reports.
@@ -68,9 +70,11 @@ func (s *survey) disks() disks {
 		}
 		for _, replica := range n.replicas {
 			all.replicaBytes = max(all.replicaBytes, int64(replica.IndexBytes))
+			all.merge, all.refiling = max(all.merge, int64(replica.MergeBytes)), max(all.refiling, int64(replica.RefilingBytes))
 		}
 	}
-	all.bytesPerShare = float64(all.replicaBytes) / s.largestShare()
+	largestShare := s.largestShare()
+	all.bytesPerShare = float64(all.replicaBytes) / largestShare
 	for shard, nodes := range s.roster.placed.All() {
 		share := s.roster.placed.Span().RangeOf(shard).Share()
 		for _, n := range nodes {
@@ -80,6 +84,7 @@ func (s *survey) disks() disks {
 			case s.isDown(n):
 			case replica == nil:
 				d.incoming += max(0, int64(share*all.bytesPerShare)-int64(n.building[shard]))
+				d.Add(all.reserveOf(share / largestShare))
 			default:
 				d.Add(booksOf(replica))
 			}
@@ -94,6 +99,17 @@ func (s *survey) largestShare() float64 {
 		largest = max(largest, s.roster.placed.Span().RangeOf(shard).Share())
 	}
 	return largest
+}
+
+// reserveOf returns what a new replica will add to its disk's reserve, given its size as a part of the largest's.
+func (all disks) reserveOf(part float64) room.Replica {
+	return room.Replica{Merge: int64(part * float64(all.merge)), Refiling: int64(part * float64(all.refiling))}
+}
+
+// expect enters a replica that a disk is to build.
+func (all disks) expect(d *disk) {
+	d.incoming += all.replicaBytes
+	d.Add(all.reserveOf(1))
 }
 
 func (all disks) of(n *node) *disk { return all.byName[n.diskName()] }

@@ -152,3 +152,18 @@ func TestAnOwnerWhoFillsOneShardHoldsAsMuchAsIfItFilledAll(t *testing.T) {
 	})
 	require.Equal(t, map[uint32]float64{1: 800, 2: 8000}, space.Holdings)
 }
+
+func TestANewReplicaNeedsRoomForTheReserveThatItBrings(t *testing.T) {
+	for free, isGiven := range map[uint64]bool{500: false, 520: true} {
+		f := newFarm(t, 2, 1)
+		f.add(1)
+		f.settle(1)
+		f.add(1)
+		f.withFree(map[string]uint64{"m0": 1000, "m1": free}, func(report *wire.NodeReport) {
+			for _, replica := range report.Replicas {
+				replica.IndexBytes, replica.MergeBytes, replica.RefilingBytes = 100, 300, 100
+			}
+		})
+		require.Equal(t, isGiven, f.built > 0, free)
+	}
+}

@@ -99,7 +99,7 @@ func (s *splitter) begin(shard uint32) bool {
 		return s.refuse(wire.SplitObstacle_AWAITS_ROOM)
 	}
 	for _, n := range set.nodes {
-		n.disk.incoming += s.planner.disks.replicaBytes
+		s.planner.disks.expect(n.disk)
 		s.open[n]++
 	}
 	set.settled = false // It must not begin to move in this entry.
