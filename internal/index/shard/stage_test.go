@@ -130,7 +130,7 @@ func TestWhatDiesLeavesTheDiskHoweverSmallItsShare(t *testing.T) {
 	s.Staging.Discard(discarded.Seq)
 	w.expire()
 	require.False(t, strings.Contains(onDisk(), "secret"))
-	require.Equal(t, Stats{Blobs: 1000, ContentBytes: s.Stats().ContentBytes, IndexBytes: s.Stats().IndexBytes, RunBytes: s.Stats().RunBytes, Segments: 1, Runs: 1}, s.Stats())
+	require.Equal(t, Stats{Blobs: 1000, ContentBytes: s.Stats().ContentBytes, IndexBytes: s.Stats().IndexBytes, RunBytes: s.Stats().RunBytes, Segments: 1, Runs: 1, Events: 1000}, s.Stats())
 }
 
 // Each push rewrites every file, and some files return to content that has died.
