@@ -283,6 +283,7 @@ Each tells of one run or review.
 | [main-job-since-d26cf91](main-job-since-d26cf91.md) | What the peak on a small cluster gained, and where pushes lost |
 | [main-job-since-5d20ddae](main-job-since-5d20ddae.md) | The main job and the stand-ins beside 5d20ddae |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push |
+| [cost-of-the-fixes-since-b65a846a](cost-of-the-fixes-since-b65a846a.md) | What the fixes after b65a846a cost |
 | [cost-of-the-fixes-since-fed33ff0](cost-of-the-fixes-since-fed33ff0.md) | What the fixes after fed33ff0 cost |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found |
 | [contract-and-manual](contract-and-manual.md) | What became of the differences between the two |
