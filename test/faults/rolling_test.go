@@ -332,8 +332,11 @@ func TestFinishingARollingUpgradeFailsNoRequest(t *testing.T) {
 func upgradeAndFinish(t *testing.T, r *rolling) {
 	turnPage, endPages := r.keepsPaging()
 	stop := r.staysComplete()
+	mustWait, mustWork := r.triesFormat8()
 	r.restart(0, r.next, nil)
+	mustWait()
 	r.restart(1, r.next, nil)
+	mustWait()
 	r.awaitWaiting(4)
 	refused := r.spur("upgrade", "finish")
 	require.NotZero(t, refused.ExitCode)
@@ -343,8 +346,10 @@ func upgradeAndFinish(t *testing.T, r *rolling) {
 	r.awaitWaiting(0)
 	require.Contains(t, r.spur("status").Stdout, "run `spur upgrade finish`")
 	turnPage()
+	mustWait()
 	require.Contains(t, r.spur("upgrade", "finish").Stdout, fmt.Sprint("has format ", r.oldFormat+1))
 	turnPage()
+	mustWork()
 	require.Nil(t, r.fullStatus().Upgrade)
 	r.servesFor(2 * brief)
 
