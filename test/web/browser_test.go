@@ -61,8 +61,8 @@ func newTab(t *testing.T, site string, more ...chromedp.ExecAllocatorOption) *ta
 			if err != nil {
 				return
 			}
-			if strings.Contains(message.URL, giteaLoginPath) {
-				continue // The browser has advice for that page, which isn't Spur's.
+			if strings.Contains(message.URL, giteaLoginPath) || strings.Contains(message.URL, giteaScriptsPath) {
+				continue // These aren't Spur's. The browser has advice for that page, and the scripts complain of a busy machine.
 			}
 			// The browser logs every refusal from the API, which some tests ask for.
 			if !strings.HasPrefix(message.Text, "Failed to load resource") || !strings.Contains(message.URL, "/api/") {

@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	secretLine     = "/file?repo=acme/secret&path=key.txt#L2"
-	giteaLoginPath = "/user/login"
+	secretLine       = "/file?repo=acme/secret&path=key.txt#L2"
+	giteaLoginPath   = "/user/login"
+	giteaScriptsPath = "/assets/js/"
 )
 
 // startWithProvider starts a cluster whose team "eng" reads acme/secret.
