@@ -71,9 +71,14 @@ func (s *site) crash() {
 // awaitLog waits for words in the log of a host's catalog, during which the site must not be ready.
 func (s *site) awaitLog(host, words string) {
 	s.t.Helper()
-	harness.Eventually(s.t, "the catalog to say "+words, func(ctx context.Context) error {
+	s.awaitLogOf(host, "catalog", words)
+}
+
+func (s *site) awaitLogOf(host, process, words string) {
+	s.t.Helper()
+	harness.Eventually(s.t, process+" to say "+words, func(ctx context.Context) error {
 		require.Error(s.t, s.admin.Ready(ctx), "the cluster has started")
-		log, err := os.ReadFile(filepath.Join(s.Dir, host, "logs", "catalog.log"))
+		log, err := os.ReadFile(filepath.Join(s.Dir, host, "logs", process+".log"))
 		if !strings.Contains(string(log), words) {
 			return errors.Join(err, errors.New("it hasn't"))
 		}
@@ -106,6 +111,31 @@ func TestThreeMachinesRecoverWithTheBestOfTheirDisks(t *testing.T) {
 	requireSees(t, s.admin, "o/a@two")
 	push(t, s.admin, "o/b", "three")
 	verify(t, s.admin)
+}
+
+func TestALostHostThatComesBackWithItsOldEtcdStartsNothingUntilItHasGathered(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	ada := as(t, s.admin, "ada")
+	archived(t, s.store)
+	s.crash()
+	recoverOn := func(host int, flags ...string) {
+		succeed(t, append([]string{"recover", "--data", filepath.Join(s.Dir, s.hosts[host]), "--accept-loss"}, flags...)...)
+	}
+	recoverOn(0, "--gather")
+	recoverOn(1, "--lost", s.hosts[2])
+
+	s.spawn(s.hosts...)
+	s.awaitLogOf(s.hosts[0], "etcd-"+s.hosts[0], "members have lost their disks")
+	s.crash()
+	recoverOn(2, "--gather")
+	recoverOn(1)
+	s.start()
+	requireSees(t, s.admin, "o/a@one")
+	_, err := ada.Search(t.Context(), contract.Search{Query: "needle"})
+	require.Equal(t, http.StatusUnauthorized, contract.StatusOf(err))
 }
 
 func TestMachinesGatherAtOnceAndOneThatIsLostIsReplaced(t *testing.T) {
