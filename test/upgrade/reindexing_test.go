@@ -16,7 +16,8 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-func TestASoleReplicaAnswersWhileItIndexesAgain(t *testing.T) {
+// A replica that has to index its text again answers nothing meanwhile, so the last release's segments must do as they are.
+func TestASoleReplicaAnswersAtOnceAfterAnUpgrade(t *testing.T) {
 	if *from != "" {
 		t.Skip("only the last release's segments answer")
 	}
@@ -36,18 +37,21 @@ func TestASoleReplicaAnswersWhileItIndexesAgain(t *testing.T) {
 		require.NoError(t, c.Stop(syscall.SIGTERM))
 	})
 	c.Launch()
-	harness.Eventually(t, "the replica to index again", func(ctx context.Context) error {
+	harness.Eventually(t, "the first whole answer", func(ctx context.Context) error {
 		status, err := c.Admin.Status(ctx)
-		if err == nil && !status.Reindexing {
-			return errors.New("it hasn't begun")
+		if err != nil {
+			return err
+		}
+		require.False(t, status.Reindexing)
+		page, err := c.Admin.Search(ctx, contract.Search{Query: "connectionTimeout", TimeoutMS: 10_000})
+		if err == nil && page.Has(contract.ReasonMissing) {
+			return errors.New("the replica is still being opened")
 		}
 		return err
 	})
-	harness.Eventually(t, "the upgrade to end", func(context.Context) error {
-		for _, query := range []string{"connectionTimeout", "привет", `/Timeout\s+при/`} {
-			require.Len(t, find(t, c.Admin, query), files, query)
-		}
-		require.Len(t, find(t, c.Admin, "symbol:requestHandler7x1999"), 1)
-		return upgraded(t, c)
-	})
+	for _, query := range []string{"connectionTimeout", "привет", `/Timeout\s+при/`} {
+		require.Len(t, find(t, c.Admin, query), files, query)
+	}
+	require.Len(t, find(t, c.Admin, "symbol:requestHandler7x1999"), 1)
+	require.NoError(t, upgraded(t, c))
 }
