@@ -48,7 +48,7 @@ Keys that stay are left alone, so only new dates and the merges inside branches 
 
 ## What was checked
 
-- `TestPatchesAndEventsAreGits` compares lines, dates and events with git after each of eight random steps. Its first 500 seeds had two failures. One was the rebase of a named blob, above. In the other the model was wrong, since `git rev-list A ^B` lists ancestors of B if clocks are skewed.
+- `TestPatchesAndEventsAreGits` compares lines, dates and events with git after each of eight random steps. Its first 500 seeds had two failures. One was the rebase of a named blob, above. In the other the model was wrong, since `git rev-list A ^B` lists ancestors of B if clocks are skewed. 500 new seeds then passed.
 - Two real histories were stored by b65a846a, upgraded and pushed again. A watch had the same 793 events with the same ids, and no new one.
 
 | | Commits | Side commits with patches | Dates that aren't git's | Lines that `git log -m` adds | Not found | Uploaded to put it right |

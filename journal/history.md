@@ -98,5 +98,3 @@ We compared three names in each of those histories with `git grep`, at the start
 
 - A rewrite that keeps some commits writes the history's whole tree anew.
 - A search without `repo:` reads the rows of all withheld and trailing histories, and is charged only for those that its caller can read.
-- A history that is withheld between two pages can make a patch that another history shares appear twice.
-- A patch's language and class follow the attributes that its pusher sent. If they differ between a file's patches, a sum with `lang:` or `is:` has only some of them.

@@ -82,4 +82,4 @@ A small push took 148 ms before they were made and 150 after, and a search 1.5 m
 - A read asks the shards even if no history has been pushed since its cursor, in up to 32 calls. A wide cluster wasn't measured.
 - A feed has no cursor, so each read searches all that has arrived since its watch was made.
 - A backlog that takes over five minutes to search is refused for good, and needs a new watch.
-- `repo:` goes by name. After a rename, the watch gives a hint and no events.
+- `repo:` follows a rename only while its name is free. [A later page](a-patch-arrives-once.md) has today's rules for arrivals and places.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"math"
 	"reflect"
 	"slices"
 
@@ -47,17 +46,13 @@ type historyPush struct {
 	heritage *heritage
 	// putsRight says that the patches which the push replaces were stored without a chain.
 	putsRight bool
-	// kept has a hash of each commit up to the base, if the push may repeat some. hasRepeated says that the next merge has brought one.
-	kept        map[uint64]bool
-	hasRepeated bool
+	// kept has a hash of each commit up to the base, if the push may repeat some.
+	kept map[uint64]bool
 	// current is the commit whose patches are being read, if any.
 	current *patch.Commit
-	// currentDate is its own, if it is a side commit. earliestSide is the least of those since the last mainline commit, or 0.
-	currentDate, earliestSide date.Date
-	// given has a hash of each patch's commit and path since then, and sideBlobs one of each side patch's path and blob.
-	given, sideBlobs map[uint64]bool
-	// sidesArrived has, by a hash of each path, the last arrival of its side patches, or 0 if any is new.
-	sidesArrived map[uint64]uint64
+	// currentDate is its own, if it is a side commit.
+	currentDate date.Date
+	merge       merge
 	// waiting has side commits' patches, until their merge tells the date of those that have none.
 	waiting patchQueue
 	// ready has the files that are next for the ordinary push.
@@ -65,11 +60,6 @@ type historyPush struct {
 	// landing is the push's commit, once the last line has been read.
 	landing *wire.Commit
 }
-
-// mostLeftovers bounds what unfinished pushes can pile up. The patches past it arrive again.
-const mostLeftovers = 1 << 22
-
-var patchSeed = maphash.MakeSeed()
 
 // commitLine is a line that begins a commit's patches.
 type commitLine struct {
@@ -197,67 +187,6 @@ func (h *historyPush) findBase(ctx context.Context) error {
 	return nil
 }
 
-// isKept reports a stored file that is up to the base.
-func (h *historyPush) isKept(key []byte) bool {
-	_, isStub := patch.StubOf(key)
-	return !isStub && patch.CommitOf(key).Place <= h.base.Place
-}
-
-// readStored gives a push that replaces patches its heritage, and the chain up to its base. h may be nil.
-func (h *historyPush) readStored(ctx context.Context) error {
-	if h == nil {
-		return nil
-	}
-	if err := h.listKept(ctx); err != nil || h.heritage == nil || !h.push.header.Full {
-		return err
-	}
-	p := h.push
-	h.heritage.stored = p.in.cfg.Trees.Open(p.last.GetTree())
-	err := h.scanStored(ctx)
-	if p.replaces && p.isTreesFault(ctx, err) {
-		h.heritage.stored, h.heritage.replaced, h.heritage.index, err = p.in.cfg.Trees.Open(nil), nil, nil, nil
-	}
-	return err
-}
-
-func (h *historyPush) listKept(ctx context.Context) error {
-	if !h.push.header.MayRepeat || h.base.Place == 0 {
-		return nil
-	}
-	h.kept = map[uint64]bool{}
-	for entry, err := range h.push.old.tree.Scan(ctx) {
-		if err != nil {
-			return err
-		}
-		if h.isKept(entry.Path) {
-			h.kept[maphash.String(patchSeed, patch.CommitOf(entry.Path).ID)] = true
-		}
-	}
-	return nil
-}
-
-func (h *historyPush) scanStored(ctx context.Context) error {
-	mainline := make([]string, h.base.Place)
-	for entry, err := range h.heritage.stored.Scan(ctx) {
-		switch {
-		case err != nil:
-		case !h.isKept(entry.Path):
-			err = h.heritage.add(ctx, entry)
-		case patch.IsMark(entry.Path):
-			commit := patch.CommitOf(entry.Path)
-			mainline[commit.Place-1] = commit.ID
-		}
-		if err != nil {
-			return err
-		}
-	}
-	h.heritage.seal()
-	for _, id := range mainline {
-		h.chain = h.chain.Then(id)
-	}
-	return nil
-}
-
 // take takes a chunk's lines, in the body's order.
 func (h *historyPush) take(ctx context.Context, lines []file) error {
 	for _, f := range lines {
@@ -277,8 +206,7 @@ func (h *historyPush) take(ctx context.Context, lines []file) error {
 func (h *historyPush) takeCommit(ctx context.Context, f file) error {
 	line := f.commit
 	if h.current == nil || !h.current.Side {
-		h.given, h.sideBlobs, h.earliestSide = map[uint64]bool{}, map[uint64]bool{}, date.Unknown
-		h.sidesArrived, h.hasRepeated = map[uint64]uint64{}, false
+		h.merge = newMerge()
 	}
 	h.current, h.currentDate = &patch.Commit{ID: line.id, Place: h.last.Place + 1, Side: line.isSide}, date.Unknown
 	if f.Date > date.Of(h.push.out.begun.Add(mostAhead)) {
@@ -304,7 +232,7 @@ func (h *historyPush) takeCommit(ctx context.Context, f file) error {
 			if err := h.addPatch(ctx, f); err != nil {
 				return err
 			}
-			h.earliestSide = min(cmp.Or(h.earliestSide, math.MaxUint32), max(1, cmp.Or(f.Date, h.lastDate)))
+			h.merge.noteSideDate(cmp.Or(f.Date, h.lastDate))
 		}
 		if !isSpooled {
 			return nil
@@ -318,15 +246,12 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 		return api.Errorf(api.CodeInvalidRequest, chainHint, "the patch of %.100q follows no commit", f.Path)
 	}
 	if h.current.Side && h.kept[maphash.String(patchSeed, h.current.ID)] {
-		h.hasRepeated = true // A line that the merge takes from it is added again.
+		h.merge.hasOldSide = true
 		return nil
 	}
-	path := maphash.Bytes(patchSeed, f.Path)
-	place, content := 3*path+maphash.Comparable(patchSeed, *h.current), 3*path+maphash.Comparable(patchSeed, f.Blob)
-	if h.given[place] {
+	if !h.merge.note(*h.current, &f) {
 		return api.Errorf(api.CodeInvalidRequest, "Give each commit once, and each of its paths once.", "%.80q has two patches to %.100q", h.current.ID, f.Path)
 	}
-	h.given[place] = true
 	record := patch.Record{Commit: *h.current, First: *h.current}
 	if h.heritage != nil {
 		record.Push = h.push.last.GetNumber() + 1
@@ -336,14 +261,13 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 				h.heritage.changes.known[f.Blob] = record.Change
 			}
 		}
-		if !h.current.Side && !f.Oversized && (f.isMerged && !h.hasRepeated || h.sideBlobs[content]) {
-			record.Repeats, record.Own = h.earliestSide, f.own
+		if !h.current.Side {
+			h.merge.markRepeats(&record, &f)
 		}
 	}
 	// A sum tests each patch, so all of a file's must have one language and class: those of the path.
 	f.Path, f.Date, f.Attributes = record.Key(f.Path), h.currentDate, 0
 	if h.current.Side {
-		h.sideBlobs[content] = true
 		return h.waiting.add(ctx, f)
 	}
 	return h.addPatch(ctx, f)
@@ -357,17 +281,7 @@ func (h *historyPush) addPatch(ctx context.Context, f file) error {
 		if err != nil {
 			return err
 		}
-		path := maphash.Bytes(patchSeed, patch.Path(f.Path))
-		ofSides, hasSides := h.sidesArrived[path]
-		switch {
-		case !record.Commit.Side && arrived == 0 && record.OnlyRepeats():
-			record.Arrived = ofSides // A pull's merge only repeats old patches, so it is no news even to a query that finds none of them.
-		case !record.Commit.Side:
-		case arrived == 0, hasSides && ofSides == 0:
-			h.sidesArrived[path] = 0
-		default:
-			h.sidesArrived[path] = max(ofSides, arrived)
-		}
+		h.merge.followArrival(&record, patch.Path(f.Path), arrived)
 		f.Path = record.Key(patch.Path(f.Path))
 	}
 	if f.Oversized {
@@ -411,49 +325,6 @@ func (h *historyPush) finish(ctx context.Context, commit *wire.Commit) error {
 		return nil
 	}
 	return h.keepStored(ctx, commit.History)
-}
-
-func (h *historyPush) leavesLeftovers() bool { return h.heritage != nil && h.push.header.Unfinished }
-
-// keepStored adds the stored files up to the base to a full push, as unchanged ones. An unfinished push leaves the rest of its heritage too.
-func (h *historyPush) keepStored(ctx context.Context, end *wire.HistoryEnd) error {
-	p := h.push
-	if p.replaces && h.base.Place > 0 {
-		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "the stored tree of %s is damaged", p.header.Repo)
-	}
-	present, leftovers, at := p.present, 0, 0
-	stored := p.old.tree
-	if h.heritage != nil {
-		stored = h.heritage.stored
-	}
-	for entry, err := range stored.Scan(ctx) {
-		if err != nil {
-			return err
-		}
-		f, stays := file{Entry: entry, unchanged: true}, h.isKept(entry.Path)
-		if stays {
-			present++
-		} else if h.leavesLeftovers() && leftovers < mostLeftovers {
-			if f, stays, err = h.heritage.leftover(entry, h.last.Place, &at); err != nil {
-				return err
-			}
-			leftovers += count(stays)
-		}
-		switch {
-		case !stays:
-		case f.unchanged:
-			p.sameBlobs++
-			err = cmp.Or(p.changes.Add(entry), p.paths.add(f))
-		default:
-			p.present = 0 // Leftovers don't count toward the limit on files, or a history that is near it could never be rewritten.
-			err = p.takeFiles(ctx, []file{f})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	p.present, end.HasLeftovers, end.PutsRight = present, leftovers > 0, leftovers > 0 && h.putsRight
-	return nil
 }
 
 // mayRewrite reports a push that gives a default branch a new commit, and doesn't vouch for a fast-forward.
