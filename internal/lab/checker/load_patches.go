@@ -78,6 +78,9 @@ type historyWriter struct {
 	pushed  int
 	head    string
 	isOn    bool
+	// repeats says that its commits often make a change again, which is a new event each time. It then drops
+	// and moves no commit, since the contract doesn't say which of several equal changes keeps which arrival.
+	repeats bool
 	// hasLeft says that a write has failed.
 	hasLeft bool
 }
@@ -85,7 +88,7 @@ type historyWriter struct {
 // keepHistories tells current the name of each repository in turn.
 func (c client) keepHistories(current *atomic.Pointer[string]) {
 	for c.rest() {
-		w := &historyWriter{client: c, name: fmt.Sprintf("h-%s/n%d", c.header.Namespace, c.serial.Add(1))}
+		w := &historyWriter{client: c, name: fmt.Sprintf("h-%s/n%d", c.header.Namespace, c.serial.Add(1)), repeats: c.OneIn(3)}
 		current.Store(&w.name)
 		w.changeSettings("public")
 		w.pushBranch(false)
@@ -137,7 +140,7 @@ func (w *historyWriter) changeSettings(history string) {
 // ids, and may have the history sent again from its root. A fast-forward may be a pull, which makes side commits of the mainline's last.
 func (w *historyWriter) pushBranch(isRewrite bool) {
 	var dropped []contract.Commit
-	if isRewrite || w.OneIn(3) {
+	if !w.repeats && (isRewrite || w.OneIn(3)) {
 		kept := w.IntN(len(w.commits) + 1)
 		for kept > 0 && w.commits[kept-1].Side {
 			kept--
@@ -177,9 +180,9 @@ func (w *historyWriter) addToMainline(commit contract.Commit) {
 
 // addCommit may add a merge, and that may repeat the patches of its side commit.
 func (w *historyWriter) addCommit() {
-	commit := w.newCommit()
+	commit := w.newCommit(w.repeats)
 	if len(w.commits) > 0 && w.OneIn(3) {
-		side := w.newCommit()
+		side := w.newCommit(false)
 		side.Side = true
 		w.commits = append(w.commits, side)
 		if w.OneIn(2) {
@@ -199,7 +202,7 @@ func (w *historyWriter) pull(earlier []contract.Commit) {
 		}
 		w.commits = append(w.commits, commit)
 	}
-	w.addToMainline(w.newCommit())
+	w.addToMainline(w.newCommit(false))
 }
 
 // rebase may move the commits' lines too.
@@ -223,14 +226,17 @@ func (w *historyWriter) rebase(earlier []contract.Commit) {
 	}
 }
 
-// newCommit's patches are often the same as another's. Those are to a path of their own, so each is a new change.
-func (w *historyWriter) newCommit() contract.Commit {
+// newCommit's patches are often the same as another's. Unless it may repeat a change, those are to a path of their own.
+func (w *historyWriter) newCommit(mayRepeat bool) contract.Commit {
 	serial := w.serial.Add(1)
 	commit := contract.Commit{ID: fmt.Sprintf("%040x", serial), Date: time.Date(2025, time.March, 1+w.IntN(28), 0, 0, 0, 0, time.UTC)}
 	for i := range w.IntN(3) {
 		number, mark, path := 1+w.IntN(3), commit.ID, fmt.Sprintf("f%d.txt", i)
 		if w.OneIn(2) {
-			mark, path = "", fmt.Sprintf("f%d-%d.txt", serial, i)
+			mark = ""
+		}
+		if mark == "" && !mayRepeat {
+			path = fmt.Sprintf("f%d-%d.txt", serial, i)
 		}
 		patch := fmt.Sprintf("@@ -%d +%d,2 @@\n-%s old%s\n+other\n+%s new%s\n", number, number, patchWord, mark, patchWord, mark)
 		commit.Patches = append(commit.Patches, contract.File{Path: path, Content: patch})
