@@ -49,7 +49,7 @@ func (s *step) pushHistory(ctx context.Context) error {
 	if s.inquiry != nil && !local.Holds(ctx, s.sent.Commit) {
 		return nil // Its readers keep a commit that this clone lacks.
 	}
-	result, err := gitpush.PushHistory(ctx, s.config.Client, local, s.sent, options)
+	result, err := s.pushHistoryFrom(ctx, local, options)
 	isUnchecked := result != nil && !result.IsChecked
 	if (errors.Is(err, patches.ErrIncomplete) || isUnchecked) && s.target.path == "" {
 		var whole git.Repo
@@ -57,7 +57,7 @@ func (s *step) pushHistory(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("its history can't be fetched: %w; %w", err, errRestInStep)
 		}
-		result, err = gitpush.PushHistory(ctx, s.config.Client, whole, s.sent, options)
+		result, err = s.pushHistoryFrom(ctx, whole, options)
 		if errors.Is(err, patches.ErrIncomplete) {
 			_ = os.RemoveAll(s.target.record.patchesDir()) // Starting afresh mends one that is damaged.
 		}
@@ -71,10 +71,15 @@ func (s *step) pushHistory(ctx context.Context) error {
 	if gitpush.IsHopeless(err) {
 		*failed = failedHistory{err, s.sent.Commit, time.Now().Add(historyPause)}
 	}
+	return err
+}
+
+func (s *step) pushHistoryFrom(ctx context.Context, local git.Repo, options gitpush.HistoryOptions) (*gitpush.HistoryResult, error) {
+	result, err := gitpush.PushHistory(ctx, s.config.Client, local, s.sent, options)
 	if result != nil && result.Commits > 0 {
 		s.config.Log.Info("pushed its history", "repo", s.name, "commits", result.Commits, "patches", result.Patches, "bytes", result.Bytes)
 	}
-	return err
+	return result, err
 }
 
 // pushHistoryDespite takes a step's outcome. Once the default branch has landed, a ref that fails mustn't keep a watch from hearing of its commits.
