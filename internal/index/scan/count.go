@@ -188,7 +188,7 @@ func (c *counter) add(at locations.Ref) {
 		c.blob.mostFiles = int((c.budget - c.meter.Charged()) / c.perFile())
 	}
 	c.blob.files++
-	if _, owner := c.request.tester.settingsOf(at); c.tally.add(at, owner, c.request.query, c.blob.lines) {
+	if _, owner := c.request.tester.settingsOf(at); c.tally.add(at, owner, c.blob.lines) {
 		c.blob.groups++
 	}
 	if c.meter.Err() == nil && (c.blob.files > c.blob.mostFiles || c.tally.room < 0) {

@@ -17,7 +17,7 @@ type tally struct {
 }
 
 // add counts an owner's location, and reports whether it began a group. lines are its own, in a count by month.
-func (t *tally) add(at locations.Ref, owner uint32, query *compiled, lines changedLines) (newGroup bool) {
+func (t *tally) add(at locations.Ref, owner uint32, lines changedLines) (newGroup bool) {
 	t.files++
 	var key wire.GroupKey
 	switch t.by {
