@@ -209,6 +209,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [mirroring-as-a-function](mirroring-as-a-function.md) | How `spur sync` decides without I/O, and what a model of it found |
 | [a-million-mirrors](a-million-mirrors.md) | How `spur sync` paces itself, follows events, rests idle repositories, and shares a host with other syncs |
 | [gitea-and-gitlab](gitea-and-gitlab.md) | Removals within a minute at a host that has no events, and a lease within a limit by the hour |
+| [no-walks](no-walks.md) | How a search counts its part of the stale mirrors and of the awaited histories, without visiting each |
 | [stale-mirrors](stale-mirrors.md) | How answers know that a mirror is stale, without visiting every repository |
 | [former-names](former-names.md) | Why the server keeps the names that repositories have lost |
 | [pushing-refs](pushing-refs.md) | Which branches and tags a pusher sends and deletes, what proves them, and what they cost each client |

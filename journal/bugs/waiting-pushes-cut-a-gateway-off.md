@@ -10,6 +10,6 @@
 
 Keeping a push's place while it waits was the other option. It would have given 429 to jobs that only wait, and left grants and slow writes able to fill a link.
 
-**Test.** `TestAGatewaysWaitersShareOneCall` and `TestCallsThatWaitLeaveRoomForSearchesAndReports`. With 6,000 waiters on real processes, none of 444 searches failed.
+**Test.** `TestAGatewaysWaitersShareOneCall` and `TestCallsThatWaitLeaveRoomForSearchesAndReports`. With 6,000 waiters on real processes, none of 444 searches failed. That was the finder's script with its eight cores' work on four, where b65a846a failed 162 of 434.
 
 **Cost.** A new call between gateway and leader. A push that is searchable already may wait up to 50 ms for the call that is under way. A gateway has at most 1,024 pushes, and as many other writes, open at one catalog. At first they shared a lane, in which pushes that waited for a slow store would have held up revocations.
