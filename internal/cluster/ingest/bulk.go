@@ -14,8 +14,9 @@ import (
 const (
 	// A body of over littleBody is bulk. So is a compressed one that may hold as much.
 	littleBody, usualCompression = freeChunk, 4
-	// bulkPoll is how often the first in line asks the catalog for the rate.
-	bulkPoll = 250 * time.Millisecond
+	// bulkPoll is how often the first in line asks the catalog for the rate. When all of an import waits here, nothing else
+	// brings news, and many cores index a backlog of the least size in a tenth of a second.
+	bulkPoll = 25 * time.Millisecond
 )
 
 // bulkLine holds back the pushes that would make the shards' backlog grow without bound.
