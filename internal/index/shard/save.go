@@ -129,7 +129,8 @@ func (d *Folder) storeEvenIfFull(ctx context.Context, snap snapshot, m *manifest
 	if replaced.bytes() <= unwritten.bytes()+int64(len(m.data))+disk.PageSize {
 		return err
 	}
-	d.lastSave.files = append(kept, d.lastSave.files[len(d.lastSave.files)-1])
+	manifest := d.lastSave.files[len(d.lastSave.files)-1:]
+	d.lastSave.files = slices.Concat(kept, manifest)
 	replaced.drop()
 	return d.store(ctx, snap, m)
 }
