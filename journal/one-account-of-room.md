@@ -13,7 +13,7 @@ Testers filled the disks by five ways round the quotas, and three of those never
 |---|---|---|
 | A push | The leader, by the roomiest replica that keeps up | It is refused |
 | A push on a replica with less room | That process | The replica yields to its twin, and is moved or copies it later. With no such twin it takes the reserve |
-| A refiling | The leader | It is postponed, and the change holds at once |
+| A refiling | The fold, by the room that the leader writes in the entry | It is postponed, and the change holds at once |
 | A new replica, a split | The leader, and then the process | It waits. A stale folder goes first if a twin has all of it |
 | A merge, an upgrade | The process. These may borrow the reserve | It waits |
 | A deletion, any step of the log | Nobody | Its runs go to memory, up to a bound |
@@ -34,6 +34,9 @@ None of the rejected ones was built.
 | Refuse every merge whose estimate doesn't fit | A run gives only a lower bound on what it ends. After a large deletion the estimate is far too high, just when the merge matters most. So such a merge is tried alone, every 10 s |
 
 Dead rows count as the use of the reserve's second rows. Otherwise the first refiling would take the room twice, and stop pushes.
+
+The seeded test failed in 3 of its first 114 seeds. One was [a deadlock of a save](bugs/a-deletion-on-full-disks-stopped-a-shard.md). In two, a small owner found no room. By reading, a new replica's own share of the reserve, and runs that were still in memory, had counted nowhere.
+Our mending of that counted an index for all text that had none. Tiny shards never get one, so disks that were half full refused pushes and replicas.
 
 Our first price for the admin's pushes added 128 bytes for each row, which their size already had. It refused a second push of 100,000 files on disks that were a tenth full.
 

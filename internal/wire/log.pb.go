@@ -160,13 +160,15 @@ type Batch struct {
 	// The leader's decisions, applied after the commands. Zero means no change.
 	Publish []uint64 `protobuf:"varint,6,rep,packed,name=publish,proto3" json:"publish,omitempty"`
 	// It ends each Refiling that was last changed by this epoch.
-	RefileThrough   uint64       `protobuf:"varint,232,opt,name=refile_through,json=refileThrough,proto3" json:"refile_through,omitempty"`
-	Visible         uint64       `protobuf:"varint,7,opt,name=visible,proto3" json:"visible,omitempty"`
-	SnapshotHorizon uint64       `protobuf:"varint,8,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
-	ObjectHorizon   uint64       `protobuf:"varint,9,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
-	Nodes           []*Node      `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Placements      []*Placement `protobuf:"bytes,11,rep,name=placements,proto3" json:"placements,omitempty"`
-	ForgetNodes     []string     `protobuf:"bytes,12,rep,name=forget_nodes,json=forgetNodes,proto3" json:"forget_nodes,omitempty"`
+	RefileThrough uint64 `protobuf:"varint,232,opt,name=refile_through,json=refileThrough,proto3" json:"refile_through,omitempty"`
+	// From format 8. If it is absent, no refiling is postponed.
+	RefilingRoom    *RefilingRoom `protobuf:"bytes,820,opt,name=refiling_room,json=refilingRoom,proto3" json:"refiling_room,omitempty"`
+	Visible         uint64        `protobuf:"varint,7,opt,name=visible,proto3" json:"visible,omitempty"`
+	SnapshotHorizon uint64        `protobuf:"varint,8,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
+	ObjectHorizon   uint64        `protobuf:"varint,9,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
+	Nodes           []*Node       `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Placements      []*Placement  `protobuf:"bytes,11,rep,name=placements,proto3" json:"placements,omitempty"`
+	ForgetNodes     []string      `protobuf:"bytes,12,rep,name=forget_nodes,json=forgetNodes,proto3" json:"forget_nodes,omitempty"`
 	// Only in format 6. Each replaces its process's row, or deletes that if it has no shards.
 	Rooms []*ProcessRoom `protobuf:"bytes,660,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	// The archive may end with a recovery's seed, from which an empty etcd starts. No
@@ -290,6 +292,13 @@ func (x *Batch) GetRefileThrough() uint64 {
 		return x.RefileThrough
 	}
 	return 0
+}
+
+func (x *Batch) GetRefilingRoom() *RefilingRoom {
+	if x != nil {
+		return x.RefilingRoom
+	}
+	return nil
 }
 
 func (x *Batch) GetVisible() uint64 {
@@ -6899,6 +6908,8 @@ type Meta struct {
 	Resigned bool `protobuf:"varint,200,opt,name=resigned,proto3" json:"resigned,omitempty"`
 	// age_us when a Refiling last began with no other running.
 	RefilingSinceUs uint64 `protobuf:"varint,232,opt,name=refiling_since_us,json=refilingSinceUs,proto3" json:"refiling_since_us,omitempty"`
+	// From format 8: the files of all refilings that weren't postponed. Only differences of it count.
+	RefiledFiles uint64 `protobuf:"varint,820,opt,name=refiled_files,json=refiledFiles,proto3" json:"refiled_files,omitempty"`
 	// From format 6: by how many epochs its chores trail the snapshot horizon, which has jumped over a Refiling.
 	ChoresBehind uint64 `protobuf:"varint,565,opt,name=chores_behind,json=choresBehind,proto3" json:"chores_behind,omitempty"`
 	// From format 8: the time of the log at which a HoldMoves ends.
@@ -7284,6 +7295,13 @@ func (x *Meta) GetResigned() bool {
 func (x *Meta) GetRefilingSinceUs() uint64 {
 	if x != nil {
 		return x.RefilingSinceUs
+	}
+	return 0
+}
+
+func (x *Meta) GetRefiledFiles() uint64 {
+	if x != nil {
+		return x.RefiledFiles
 	}
 	return 0
 }
@@ -8125,12 +8143,75 @@ func (x *Release) GetStarted() int64 {
 	return 0
 }
 
+// RefilingRoom is what the shards' disks have left for refilings, as the leader of an entry finds it.
+type RefilingRoom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry's changes may refile so many files in all. A refiling that would pass that is postponed for wait_us.
+	Files  uint64 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	WaitUs uint64 `protobuf:"varint,2,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	// The postponed refilings that began by this epoch fit now, and are resumed.
+	ResumeThrough uint64 `protobuf:"varint,3,opt,name=resume_through,json=resumeThrough,proto3" json:"resume_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefilingRoom) Reset() {
+	*x = RefilingRoom{}
+	mi := &file_log_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefilingRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefilingRoom) ProtoMessage() {}
+
+func (x *RefilingRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefilingRoom.ProtoReflect.Descriptor instead.
+func (*RefilingRoom) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *RefilingRoom) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *RefilingRoom) GetWaitUs() uint64 {
+	if x != nil {
+		return x.WaitUs
+	}
+	return 0
+}
+
+func (x *RefilingRoom) GetResumeThrough() uint64 {
+	if x != nil {
+		return x.ResumeThrough
+	}
+	return 0
+}
+
 var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\x11permissions.proto\x1a\n" +
-	"sync.proto\x1a\vwatch.proto\"\xd8\b\n" +
+	"sync.proto\x1a\vwatch.proto\"\x92\t\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -8140,7 +8221,8 @@ const file_log_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\v2\r.spur.ClusterR\acluster\x12)\n" +
 	"\bcommands\x18\x05 \x03(\v2\r.spur.CommandR\bcommands\x12\x18\n" +
 	"\apublish\x18\x06 \x03(\x04R\apublish\x12&\n" +
-	"\x0erefile_through\x18\xe8\x01 \x01(\x04R\rrefileThrough\x12\x18\n" +
+	"\x0erefile_through\x18\xe8\x01 \x01(\x04R\rrefileThrough\x128\n" +
+	"\rrefiling_room\x18\xb4\x06 \x01(\v2\x12.spur.RefilingRoomR\frefilingRoom\x12\x18\n" +
 	"\avisible\x18\a \x01(\x04R\avisible\x12)\n" +
 	"\x10snapshot_horizon\x18\b \x01(\x04R\x0fsnapshotHorizon\x12%\n" +
 	"\x0eobject_horizon\x18\t \x01(\x04R\robjectHorizon\x12 \n" +
@@ -8764,7 +8846,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xf5\x0e\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x9b\x0f\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -8823,6 +8905,7 @@ const file_log_proto_rawDesc = "" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1b\n" +
 	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\x12+\n" +
 	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUs\x12$\n" +
+	"\rrefiled_files\x18\xb4\x06 \x01(\x04R\frefiledFiles\x12$\n" +
 	"\rchores_behind\x18\xb5\x04 \x01(\x04R\fchoresBehind\x12.\n" +
 	"\x13moves_held_until_ms\x18\xe6\x06 \x01(\x03R\x10movesHeldUntilMs\x12\x1f\n" +
 	"\n" +
@@ -8894,7 +8977,11 @@ const file_log_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\x12\x18\n" +
-	"\astarted\x18K \x01(\x03R\astarted*\xd4\x01\n" +
+	"\astarted\x18K \x01(\x03R\astarted\"d\n" +
+	"\fRefilingRoom\x12\x14\n" +
+	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x17\n" +
+	"\await_us\x18\x02 \x01(\x04R\x06waitUs\x12%\n" +
+	"\x0eresume_through\x18\x03 \x01(\x04R\rresumeThrough*\xd4\x01\n" +
 	"\bEvidence\x12\x17\n" +
 	"\x13EVIDENCE_UNRECORDED\x10\x00\x12\x11\n" +
 	"\rEVIDENCE_NONE\x10\x01\x12\x11\n" +
@@ -8924,7 +9011,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_log_proto_goTypes = []any{
 	(Evidence)(0),            // 0: spur.Evidence
 	(HistorySetting)(0),      // 1: spur.HistorySetting
@@ -9008,121 +9095,123 @@ var file_log_proto_goTypes = []any{
 	(*SpreadBlob)(nil),       // 79: spur.SpreadBlob
 	(*FinishUpgrade)(nil),    // 80: spur.FinishUpgrade
 	(*Release)(nil),          // 81: spur.Release
-	nil,                      // 82: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 83: spur.ReportSync
-	(*RetireSync)(nil),       // 84: spur.RetireSync
-	(*BeginPass)(nil),        // 85: spur.BeginPass
-	(*FinishPass)(nil),       // 86: spur.FinishPass
-	(*ResetPermissions)(nil), // 87: spur.ResetPermissions
-	(*SetWait)(nil),          // 88: spur.SetWait
-	(*Watch)(nil),            // 89: spur.Watch
-	(*DeleteWatch)(nil),      // 90: spur.DeleteWatch
-	(*Permissions)(nil),      // 91: spur.Permissions
+	(*RefilingRoom)(nil),     // 82: spur.RefilingRoom
+	nil,                      // 83: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 84: spur.ReportSync
+	(*RetireSync)(nil),       // 85: spur.RetireSync
+	(*BeginPass)(nil),        // 86: spur.BeginPass
+	(*FinishPass)(nil),       // 87: spur.FinishPass
+	(*ResetPermissions)(nil), // 88: spur.ResetPermissions
+	(*SetWait)(nil),          // 89: spur.SetWait
+	(*Watch)(nil),            // 90: spur.Watch
+	(*DeleteWatch)(nil),      // 91: spur.DeleteWatch
+	(*Permissions)(nil),      // 92: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	8,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	11, // 1: spur.Batch.commands:type_name -> spur.Command
-	59, // 2: spur.Batch.nodes:type_name -> spur.Node
-	60, // 3: spur.Batch.placements:type_name -> spur.Placement
-	12, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
-	4,  // 5: spur.Batch.generation:type_name -> spur.Generation
-	52, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
-	3,  // 7: spur.Batch.store_marker:type_name -> spur.StoreMarker
-	9,  // 8: spur.Batch.splits:type_name -> spur.Splits
-	6,  // 9: spur.Generation.superseded:type_name -> spur.WriterEnd
-	8,  // 10: spur.LogTail.cluster:type_name -> spur.Cluster
-	43, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
-	9,  // 12: spur.Cluster.splits:type_name -> spur.Splits
-	10, // 13: spur.Cluster.growth:type_name -> spur.Growth
-	19, // 14: spur.Command.set_repo:type_name -> spur.SetRepo
-	25, // 15: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	27, // 16: spur.Command.set_team:type_name -> spur.SetTeam
-	32, // 17: spur.Command.add_token:type_name -> spur.AddToken
-	33, // 18: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	34, // 19: spur.Command.accept:type_name -> spur.Accept
-	42, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
-	46, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	57, // 22: spur.Command.drain:type_name -> spur.Drain
-	31, // 23: spur.Command.change_team:type_name -> spur.ChangeTeam
-	28, // 24: spur.Command.draft_team:type_name -> spur.DraftTeam
-	50, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	53, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	49, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	47, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	83, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
-	84, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
-	80, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	85, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
-	86, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
-	87, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	55, // 35: spur.Command.set_shape:type_name -> spur.SetShape
-	56, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	48, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	88, // 38: spur.Command.set_wait:type_name -> spur.SetWait
-	79, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
-	89, // 40: spur.Command.add_watch:type_name -> spur.Watch
-	90, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
-	58, // 42: spur.Command.hold_moves:type_name -> spur.HoldMoves
-	15, // 43: spur.Command.precondition:type_name -> spur.Precondition
-	13, // 44: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	13, // 45: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	18, // 46: spur.Result.refusal:type_name -> spur.Refusal
-	17, // 47: spur.Result.awaited:type_name -> spur.AwaitedPush
-	24, // 48: spur.SetRepo.readers:type_name -> spur.Readers
-	23, // 49: spur.SetRepo.origin:type_name -> spur.Origin
-	22, // 50: spur.SetRepo.topics:type_name -> spur.Topics
-	1,  // 51: spur.SetRepo.history:type_name -> spur.HistorySetting
-	20, // 52: spur.SetRepo.findings:type_name -> spur.Finding
-	21, // 53: spur.SetRepo.clone_origin:type_name -> spur.CloneOrigin
-	1,  // 54: spur.SetRepo.default_history:type_name -> spur.HistorySetting
-	0,  // 55: spur.Finding.evidence:type_name -> spur.Evidence
-	23, // 56: spur.FormerName.origin:type_name -> spur.Origin
-	30, // 57: spur.Roster.draft:type_name -> spur.RosterDraft
-	35, // 58: spur.Accept.commit:type_name -> spur.Commit
-	41, // 59: spur.Accept.bundles:type_name -> spur.BundleRef
-	23, // 60: spur.Accept.origin:type_name -> spur.Origin
-	19, // 61: spur.Accept.settings:type_name -> spur.SetRepo
-	14, // 62: spur.Accept.growth:type_name -> spur.TableGrowth
-	0,  // 63: spur.Accept.evidence:type_name -> spur.Evidence
-	40, // 64: spur.Commit.tree:type_name -> spur.Run
-	36, // 65: spur.Commit.history:type_name -> spur.HistoryEnd
-	40, // 66: spur.MoveTree.tree:type_name -> spur.Run
-	44, // 67: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	43, // 68: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	44, // 69: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	43, // 70: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	41, // 71: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	82, // 72: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	61, // 73: spur.Placement.stand_ins:type_name -> spur.StandIn
-	35, // 74: spur.Repo.acknowledged:type_name -> spur.Commit
-	35, // 75: spur.Repo.indexed:type_name -> spur.Commit
-	23, // 76: spur.Repo.origin:type_name -> spur.Origin
-	1,  // 77: spur.Repo.history:type_name -> spur.HistorySetting
-	38, // 78: spur.Repo.history_state:type_name -> spur.HistoryState
-	0,  // 79: spur.Repo.evidence:type_name -> spur.Evidence
-	21, // 80: spur.Repo.clone_origin:type_name -> spur.CloneOrigin
-	0,  // 81: spur.Repo.earlier_refs:type_name -> spur.Evidence
-	1,  // 82: spur.Repo.default_history:type_name -> spur.HistorySetting
-	1,  // 83: spur.Repo.chosen_history:type_name -> spur.HistorySetting
-	41, // 84: spur.Push.bundles:type_name -> spur.BundleRef
-	68, // 85: spur.PushRow.push:type_name -> spur.Push
-	35, // 86: spur.PushRow.commit:type_name -> spur.Commit
-	14, // 87: spur.PushRow.growth:type_name -> spur.TableGrowth
-	8,  // 88: spur.Meta.cluster:type_name -> spur.Cluster
-	91, // 89: spur.Meta.permissions:type_name -> spur.Permissions
-	5,  // 90: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	3,  // 91: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	74, // 92: spur.Update.lists:type_name -> spur.ListOwner
-	73, // 93: spur.Update.access:type_name -> spur.AccessChange
-	68, // 94: spur.Update.accepted:type_name -> spur.Push
-	76, // 95: spur.Slice.ops:type_name -> spur.Op
-	77, // 96: spur.Slice.blobs:type_name -> spur.Blob
-	78, // 97: spur.Blob.decoded:type_name -> spur.Decoded
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	82, // 2: spur.Batch.refiling_room:type_name -> spur.RefilingRoom
+	59, // 3: spur.Batch.nodes:type_name -> spur.Node
+	60, // 4: spur.Batch.placements:type_name -> spur.Placement
+	12, // 5: spur.Batch.rooms:type_name -> spur.ProcessRoom
+	4,  // 6: spur.Batch.generation:type_name -> spur.Generation
+	52, // 7: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	3,  // 8: spur.Batch.store_marker:type_name -> spur.StoreMarker
+	9,  // 9: spur.Batch.splits:type_name -> spur.Splits
+	6,  // 10: spur.Generation.superseded:type_name -> spur.WriterEnd
+	8,  // 11: spur.LogTail.cluster:type_name -> spur.Cluster
+	43, // 12: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	9,  // 13: spur.Cluster.splits:type_name -> spur.Splits
+	10, // 14: spur.Cluster.growth:type_name -> spur.Growth
+	19, // 15: spur.Command.set_repo:type_name -> spur.SetRepo
+	25, // 16: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	27, // 17: spur.Command.set_team:type_name -> spur.SetTeam
+	32, // 18: spur.Command.add_token:type_name -> spur.AddToken
+	33, // 19: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	34, // 20: spur.Command.accept:type_name -> spur.Accept
+	42, // 21: spur.Command.move_tree:type_name -> spur.MoveTree
+	46, // 22: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	57, // 23: spur.Command.drain:type_name -> spur.Drain
+	31, // 24: spur.Command.change_team:type_name -> spur.ChangeTeam
+	28, // 25: spur.Command.draft_team:type_name -> spur.DraftTeam
+	50, // 26: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	53, // 27: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	49, // 28: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	47, // 29: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	84, // 30: spur.Command.report_sync:type_name -> spur.ReportSync
+	85, // 31: spur.Command.retire_sync:type_name -> spur.RetireSync
+	80, // 32: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	86, // 33: spur.Command.begin_pass:type_name -> spur.BeginPass
+	87, // 34: spur.Command.finish_pass:type_name -> spur.FinishPass
+	88, // 35: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	55, // 36: spur.Command.set_shape:type_name -> spur.SetShape
+	56, // 37: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	48, // 38: spur.Command.replace_kept:type_name -> spur.ReplaceKept
+	89, // 39: spur.Command.set_wait:type_name -> spur.SetWait
+	79, // 40: spur.Command.spread_blob:type_name -> spur.SpreadBlob
+	90, // 41: spur.Command.add_watch:type_name -> spur.Watch
+	91, // 42: spur.Command.delete_watch:type_name -> spur.DeleteWatch
+	58, // 43: spur.Command.hold_moves:type_name -> spur.HoldMoves
+	15, // 44: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 45: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	13, // 46: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	18, // 47: spur.Result.refusal:type_name -> spur.Refusal
+	17, // 48: spur.Result.awaited:type_name -> spur.AwaitedPush
+	24, // 49: spur.SetRepo.readers:type_name -> spur.Readers
+	23, // 50: spur.SetRepo.origin:type_name -> spur.Origin
+	22, // 51: spur.SetRepo.topics:type_name -> spur.Topics
+	1,  // 52: spur.SetRepo.history:type_name -> spur.HistorySetting
+	20, // 53: spur.SetRepo.findings:type_name -> spur.Finding
+	21, // 54: spur.SetRepo.clone_origin:type_name -> spur.CloneOrigin
+	1,  // 55: spur.SetRepo.default_history:type_name -> spur.HistorySetting
+	0,  // 56: spur.Finding.evidence:type_name -> spur.Evidence
+	23, // 57: spur.FormerName.origin:type_name -> spur.Origin
+	30, // 58: spur.Roster.draft:type_name -> spur.RosterDraft
+	35, // 59: spur.Accept.commit:type_name -> spur.Commit
+	41, // 60: spur.Accept.bundles:type_name -> spur.BundleRef
+	23, // 61: spur.Accept.origin:type_name -> spur.Origin
+	19, // 62: spur.Accept.settings:type_name -> spur.SetRepo
+	14, // 63: spur.Accept.growth:type_name -> spur.TableGrowth
+	0,  // 64: spur.Accept.evidence:type_name -> spur.Evidence
+	40, // 65: spur.Commit.tree:type_name -> spur.Run
+	36, // 66: spur.Commit.history:type_name -> spur.HistoryEnd
+	40, // 67: spur.MoveTree.tree:type_name -> spur.Run
+	44, // 68: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	43, // 69: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	44, // 70: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	43, // 71: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	41, // 72: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	83, // 73: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	61, // 74: spur.Placement.stand_ins:type_name -> spur.StandIn
+	35, // 75: spur.Repo.acknowledged:type_name -> spur.Commit
+	35, // 76: spur.Repo.indexed:type_name -> spur.Commit
+	23, // 77: spur.Repo.origin:type_name -> spur.Origin
+	1,  // 78: spur.Repo.history:type_name -> spur.HistorySetting
+	38, // 79: spur.Repo.history_state:type_name -> spur.HistoryState
+	0,  // 80: spur.Repo.evidence:type_name -> spur.Evidence
+	21, // 81: spur.Repo.clone_origin:type_name -> spur.CloneOrigin
+	0,  // 82: spur.Repo.earlier_refs:type_name -> spur.Evidence
+	1,  // 83: spur.Repo.default_history:type_name -> spur.HistorySetting
+	1,  // 84: spur.Repo.chosen_history:type_name -> spur.HistorySetting
+	41, // 85: spur.Push.bundles:type_name -> spur.BundleRef
+	68, // 86: spur.PushRow.push:type_name -> spur.Push
+	35, // 87: spur.PushRow.commit:type_name -> spur.Commit
+	14, // 88: spur.PushRow.growth:type_name -> spur.TableGrowth
+	8,  // 89: spur.Meta.cluster:type_name -> spur.Cluster
+	92, // 90: spur.Meta.permissions:type_name -> spur.Permissions
+	5,  // 91: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	3,  // 92: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	74, // 93: spur.Update.lists:type_name -> spur.ListOwner
+	73, // 94: spur.Update.access:type_name -> spur.AccessChange
+	68, // 95: spur.Update.accepted:type_name -> spur.Push
+	76, // 96: spur.Slice.ops:type_name -> spur.Op
+	77, // 97: spur.Slice.blobs:type_name -> spur.Blob
+	78, // 98: spur.Blob.decoded:type_name -> spur.Decoded
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -9175,7 +9264,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   81,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,8 @@
 
 **Fix.** Both draw on [one account](../one-account-of-room.md). A replica that is being built counts once, at its expected size. A split leaves the reserve, and an eighth of what the disk holds.
 
+The reproducer then passed once and failed once. A crowded disk's free space is up to a second old, so halves that were cut within that second counted nowhere, and a second split began. The report now subtracts them.
+
 **Cost.** A machine with 16 replicas or more needs more free space to split than it did.
 
-**Test.** `TestAReplicaThatIsBeingBuiltCountsOnce`.
+**Tests.** `TestAReplicaThatIsBeingBuiltCountsOnce`, `TestAReplicaThatOpenedSinceTheLastAuditTakesItsRoomInTheReport`.

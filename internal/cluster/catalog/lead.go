@@ -167,6 +167,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved, !overlaps)
 		}
+		r.addRefilingRoom(batch, v.Meta())
 		var err error
 		anchor, err = anchorAfter(v, batch.Commands)
 		return err

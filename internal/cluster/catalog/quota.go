@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -26,8 +27,6 @@ const (
 	smallOwnersPart = 64
 	// Beyond their reserve, refilings may take one part in refilingsPart of the room.
 	refilingsPart = 4
-	// A refiling of up to smallRefiling files for each shard never waits. It takes no more than a deletion's tidying may.
-	smallRefiling = 64
 	// reclaimTime is for the merge that drops a full shard's expired rows.
 	reclaimTime = 45 * time.Second
 	// spaceCheck is how often the room is worked out. A push may be in no report and no backlog for periodsUnreported of those.
@@ -52,8 +51,6 @@ type quotas struct {
 	mu sync.Mutex
 	// space is nil until the first check.
 	space *leader.Space
-	// pending is what the log's unpublished pushes will take, and refiling what its running refilings will.
-	pending, refiling float64
 	// periods are the last few, newest first.
 	periods [periodsUnreported]period
 	// forTokens is the room as a token that can only push may know it.
@@ -63,10 +60,11 @@ type quotas struct {
 	verdictsSince time.Time
 }
 
-// period is the pushes and refilings that were let in between two checks.
+// period is the pushes that were let in between two checks.
 type period struct {
-	// room is as of its start.
-	room, bytes, refiled float64
+	// room and backlog are as of its start.
+	room, bytes float64
+	backlog     backlog
 	// small is the part that only its owners' smallness let in, and byOwner has all of it by their names.
 	small   float64
 	byOwner map[string]float64
@@ -76,7 +74,8 @@ type period struct {
 type backlog struct {
 	// pushBytes counts rows and content, as Command.needed_bytes does.
 	pushBytes uint64
-	refilings refiling.Work
+	// preparing and postponed are the rows of the running refilings, and refiled and epoch are as in the log's Meta.
+	preparing, postponed, refiled, epoch uint64
 }
 
 // measures are all that a push's verdict knows of the disks.
@@ -91,25 +90,29 @@ type measures struct {
 func (q *quotas) observe(now time.Time, space leader.Space, asked backlog) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.space == nil {
+		for i := range q.periods {
+			q.periods[i].backlog = asked
+		}
+	}
 	q.space = &space
-	q.pending, q.refiling = room.PerByte*float64(asked.pushBytes), q.priceOf(asked.refilings)
 	copy(q.periods[1:], q.periods[:])
-	q.periods[0] = period{room: space.Room, byOwner: map[string]float64{}}
+	q.periods[0] = period{room: space.Room, backlog: asked, byOwner: map[string]float64{}}
 	q.forTokens.follow(q.measures(0), space.Holdings)
 	if now.Sub(q.verdictsSince) > limits.PushLandTime {
 		q.verdicts[0], q.verdicts[1], q.verdictsSince = nil, q.verdicts[0], now
 	}
 }
 
-// priceOf goes by the rows that the disks have. The caller holds mu.
-func (q *quotas) priceOf(work refiling.Work) float64 {
-	return float64(work.Files)*max(room.RowBytes, q.space.BytesPerRow) + float64(work.Overlength)
-}
+// bytesPerRow goes by the rows that the disks have. The caller holds mu.
+func (q *quotas) bytesPerRow() float64 { return max(room.RowBytes, q.space.BytesPerRow) }
 
 // measures returns the true ones for an owner. The caller holds mu.
 func (q *quotas) measures(owner uint32) measures {
 	m := measures{room: q.space.Room, best: q.space.Room, held: q.space.Holdings[owner]}
-	m.unpromised = m.room - q.pending - max(0, q.refiling-q.space.RefilingReserve)
+	asked := q.periods[0].backlog
+	refilings := float64(asked.preparing+asked.postponed) * q.bytesPerRow()
+	m.unpromised = m.room - room.PerByte*float64(asked.pushBytes) - max(0, refilings-q.space.RefilingReserve)
 	for _, p := range q.periods {
 		m.best = max(m.best, p.room)
 	}
@@ -180,23 +183,27 @@ func (m measures) promised() float64 {
 	return m.room - m.unpromised
 }
 
-// admitRefiling counts a refiling, and reports whether it may begin now.
-func (q *quotas) admitRefiling(work refiling.Work, shards int) bool {
+// refilingRoom returns what the next entry may refile, given Meta.refiled_files now. It is nil while nothing is known, and has no wait.
+//
+// Postponed refilings have the first claim on the reserve, since they can't wait for ever. They have none on the room, so they hold no smaller ones back.
+func (q *quotas) refilingRoom(refiled uint64) *wire.RefilingRoom {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.space == nil {
-		return true
+	if q.space == nil || math.IsInf(q.space.Room, 1) {
+		return nil
 	}
-	need := q.priceOf(work)
-	coming := need + q.refiling
+	asked, preparing := q.periods[0].backlog, uint64(0)
 	for _, p := range q.periods {
-		coming += p.refiled
+		preparing = max(preparing, p.backlog.preparing)
 	}
-	if work.Files > uint64(smallRefiling*shards) && coming > q.space.RefilingReserve+max(0, q.space.Room-q.pending)/refilingsPart {
-		return false
+	unreported := float64(preparing + refiled - min(refiled, q.periods[periodsUnreported-1].backlog.refiled))
+	reserve := q.space.RefilingReserve / q.bytesPerRow()
+	beyond := max(0, q.space.Room-room.PerByte*float64(asked.pushBytes)) / refilingsPart / q.bytesPerRow()
+	given := &wire.RefilingRoom{Files: uint64(max(0, max(0, reserve-float64(asked.postponed))+beyond-unreported))}
+	if asked.postponed > 0 && float64(asked.postponed)+unreported <= reserve+beyond {
+		given.ResumeThrough = asked.epoch
 	}
-	q.periods[0].refiled += need
-	return true
+	return given
 }
 
 func errNoRoom(owner string, othersHaveRoom bool) *wire.Refusal {
@@ -214,7 +221,8 @@ func (r *replica) watchSpace() {
 	r.every(spaceCheck, "room", func(context.Context) error {
 		var asked backlog
 		if err := r.follower.Read(func(v *state.View) error {
-			asked = backlog{v.PendingBytes(), v.Refilings.Coming()}
+			asked = backlog{pushBytes: v.PendingBytes(), refiled: v.Meta().RefiledFiles, epoch: v.Meta().Epoch}
+			asked.preparing, asked.postponed = v.Refilings.Coming()
 			return nil
 		}); err != nil {
 			return err
@@ -228,23 +236,17 @@ func (r *replica) watchSpace() {
 	})
 }
 
-// postponeWithoutRoom marks a change of settings whose refiling must wait until earlier rows have expired and been merged away. The change itself holds at once.
-func (r *replica) postponeWithoutRoom(change *wire.SetRepo) {
-	var work refiling.Work
-	_ = r.follower.Read(func(v *state.View) error { // If that fails, so would the command.
-		work = v.Refilings.WorkOf(change)
-		return nil
-	})
-	if work.Files > 0 && !r.quotas.admitRefiling(work, r.state.Meta().Cluster.Serving().Len()) {
-		change.PostponeRefilingUs = uint64((r.SnapshotAge + min(r.SnapshotAge, reclaimTime)).Microseconds())
+// addRefilingRoom completes an entry that may begin a refiling or resume one. One without room waits until earlier rows have expired and been merged away.
+func (r *replica) addRefilingRoom(batch *wire.Batch, meta *wire.Meta) {
+	given := r.quotas.refilingRoom(meta.RefiledFiles)
+	if given != nil && meta.HasFormat(refiling.RoomFormat) && (len(batch.Commands) > 0 || given.ResumeThrough != 0) {
+		given.WaitUs = uint64((r.SnapshotAge + min(r.SnapshotAge, reclaimTime)).Microseconds())
+		batch.RefilingRoom = given
 	}
 }
 
 // checkQuota returns the result of a push that the disks have no room for, or nil. It takes the gateway's mark out of the command.
 func (r *replica) checkQuota(cmd *wire.Command) *wire.Result {
-	if change := cmd.GetSetRepo(); change != nil {
-		r.postponeWithoutRoom(change)
-	}
 	bytes := cmd.NeededBytes
 	if bytes == 0 {
 		return nil

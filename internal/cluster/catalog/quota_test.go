@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
-	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
@@ -162,24 +161,26 @@ func TestRefusalsTellAPushTokenNothingOfWhatItsGuessTook(t *testing.T) {
 
 func TestRefilingsTakeTheirReserveAndAPartOfTheRoomAndThenWait(t *testing.T) {
 	var q quotas
-	work := refiling.Work{Files: 1000}
-	const price = 1000 * 200
-	observe := func(reserve, room float64, running refiling.Work) {
+	const files, perRow = 1000, 200
+	const price = files * perRow
+	observe := func(reserve, room float64, asked backlog) {
 		for range periodsUnreported {
-			q.observe(time.Time{}, leader.Space{Room: room, RefilingReserve: reserve, BytesPerRow: 200}, backlog{refilings: running})
+			q.observe(time.Time{}, leader.Space{Room: room, RefilingReserve: reserve, BytesPerRow: perRow}, asked)
 		}
 	}
-	observe(price, 0, refiling.Work{})
-	require.True(t, q.admitRefiling(work, 1))
-	require.False(t, q.admitRefiling(work, 1))
-	observe(price, 0, work)
-	require.False(t, q.admitRefiling(work, 1))
-	observe(0, refilingsPart*price, refiling.Work{})
-	require.True(t, q.admitRefiling(work, 1))
-	require.False(t, q.admitRefiling(refiling.Work{Files: smallRefiling + 1}, 1))
-	require.True(t, q.admitRefiling(refiling.Work{Files: smallRefiling}, 1))
+	observe(price, 0, backlog{refiled: 7})
+	require.EqualValues(t, files, q.refilingRoom(7).Files)
+	require.Zero(t, q.refilingRoom(7+files).Files, "no report shows the last one yet")
+	observe(price, 0, backlog{preparing: files})
+	require.Zero(t, q.refilingRoom(0).Files)
 
-	observe(0, price, work)
+	observe(price, refilingsPart*price, backlog{postponed: 3 * files, epoch: 9})
+	require.EqualValues(t, files, q.refilingRoom(0).Files, "one that waits holds no smaller ones back")
+	require.Zero(t, q.refilingRoom(0).ResumeThrough)
+	observe(2*price, refilingsPart*price, backlog{postponed: 3 * files, epoch: 9})
+	require.EqualValues(t, 9, q.refilingRoom(0).ResumeThrough)
+
+	observe(0, price, backlog{postponed: files})
 	pushOf := func(id string) *wire.Command { return &wire.Command{Id: []byte(id)} }
 	require.NotNil(t, q.admit(pushOf("large"), price/8, 1), "the refiling that waits has a claim on the room")
 	require.Nil(t, q.admit(pushOf("small"), 100, 1))

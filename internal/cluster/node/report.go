@@ -81,7 +81,6 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		changed := n.progress.Next()
 		report := n.emptyReport()
 		report.ChargedUs, report.BusyUs = n.speed.read()
-		n.describeDisk(report)
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
 			if h.shortage.hasLasted(lastingShortage) {
@@ -95,6 +94,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Unbuilt = append(report.Unbuilt, h.number)
 			}
 		}
+		n.describeDisk(report) // Last, so that it knows of every replica that the report has.
 		reportsSent.Inc()
 		if send(report) != nil {
 			return

@@ -47,6 +47,8 @@ type space struct {
 type diskState struct {
 	isCrowded bool
 	free      uint64
+	// open has the shards whose replicas it has counted.
+	open map[uint32]bool
 	// These are as in wire.NodeReport.
 	building       map[uint32]uint64
 	setAside       uint64
@@ -112,11 +114,12 @@ func (f *feed) audit(crowded *crowding) *room.Books {
 	}
 	crowded.follow(roughly.Spare(), total, held)
 
-	books, building := &room.Books{}, map[uint32]uint64{}
+	books, building, open := &room.Books{}, map[uint32]uint64{}, map[uint32]bool{}
 	for number, h := range *f.hosted.Load() {
 		r := h.open.Load()
 		if r != nil {
 			books.Add(r.audit(crowded.isCrowded))
+			open[number] = true
 		}
 		if r == nil || !r.reports() {
 			partial := unsharedBytes(checkpoint.PartialOf(h.dir))
@@ -128,7 +131,7 @@ func (f *feed) audit(crowded *crowding) *room.Books {
 		free = min(free, again) // A file that went meanwhile may have been counted as passing.
 	}
 	books.Free = int64(free)
-	found := &diskState{isCrowded: crowded.isCrowded, free: free, building: building, loopbackDevice: f.loopbackDevice()}
+	found := &diskState{isCrowded: crowded.isCrowded, free: free, open: open, building: building, loopbackDevice: f.loopbackDevice()}
 	if crowded.isCrowded || books.Free < int64(total)/leastFreePart { // It may hold no replica, for want of that room.
 		found.setAside = f.setAsideBytes()
 	}
@@ -227,7 +230,7 @@ func (r *replica) findOwners() error {
 func (n *Node) describeDisk(report *wire.NodeReport) {
 	audited := n.disk.Load()
 	if audited.isCrowded {
-		report.FreeBytes = &audited.free
+		report.FreeBytes = new(audited.free - min(audited.free, n.builtSince(audited)))
 	} else if free, _, err := diskSpace(n.Dir); err == nil {
 		report.FreeBytes = &free
 	}
@@ -235,6 +238,17 @@ func (n *Node) describeDisk(report *wire.NodeReport) {
 	for _, waiting := range n.account.Waits(time.Now()) {
 		report.RoomWaits = append(report.RoomWaits, &wire.RoomWait{Work: string(waiting.Work), Bytes: uint64(waiting.Bytes)})
 	}
+}
+
+// builtSince returns what the replicas that have opened since an audit have written since. The leader no longer expects that of them.
+func (n *Node) builtSince(audited *diskState) (bytes uint64) {
+	for r := range n.openReplicas() {
+		if !audited.open[r.number] {
+			written := r.engine.Stats().WrittenBytes()
+			bytes += written - min(written, audited.building[r.number])
+		}
+	}
+	return bytes
 }
 
 func (n *Node) openReplicas() iter.Seq[*replica] {

@@ -262,3 +262,10 @@ func TestADeletionGivesItsRoomBackOnADiskThatIsFullToTheLastByte(t *testing.T) {
 	w.shards[0] = reopened
 	w.check(all(w.now("alpha OR beta")), admin)
 }
+
+func TestTextThatNeverGetsAnIndexClaimsNoRoomForOne(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(100, "alpha"))
+	w.settle(w.shards[0])
+	require.Zero(t, w.shards[0].Stats().Room(0).Unwritten)
+}

@@ -126,6 +126,7 @@ func newVersion(contents []content, runs []run) *version {
 		v.stats.IndexBytes += uint64(p.data.Size())
 	}
 	v.stats.RunBytes = v.stats.IndexBytes
+	var unindexed uint64
 	for _, c := range contents {
 		v.stats.RunBytes -= uint64(c.data.Size())
 		v.stats.Blobs += uint64(c.Len())
@@ -135,13 +136,16 @@ func newVersion(contents []content, runs []run) *version {
 			v.stats.UnwrittenBytes = uint64(v.unwritten)
 			v.stats.UnwrittenContent += uint64(c.RawBytes())
 		} else if !c.Indexed() {
-			v.stats.UnwrittenContent += uint64(c.TextBytes()) // Its index is yet to be written.
+			unindexed += uint64(c.TextBytes())
 		}
 		if c.Outdated() {
 			v.outdated = true
 			v.stats.Unsearchable = true
 			v.stats.OutdatedBytes += uint64(c.RawBytes())
 		}
+	}
+	if unindexed > segment.SmallText { // Less never gets an index.
+		v.stats.UnwrittenContent += unindexed
 	}
 	for _, r := range runs {
 		if !r.onDisk {

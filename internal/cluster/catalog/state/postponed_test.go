@@ -146,3 +146,36 @@ func TestAPushAwaitsAPostponedRefilingOnlyForNewReaders(t *testing.T) {
 		require.True(t, isSearchable(), name)
 	}
 }
+
+func roomFor(files uint64) *wire.Batch {
+	return &wire.Batch{RefilingRoom: &wire.RefilingRoom{Files: files, WaitUs: uint64(postponement.Microseconds())}}
+}
+
+func TestAnEntrysChangesShareItsRoomAndResumeOnceThereIsMore(t *testing.T) {
+	h := withFiles(t, 1000)
+	forOne := 1500 * uint64(h.Meta().Cluster.Shards)
+	h.write(roomFor(forOne), setReaders("o/r", "user:ann"), setReaders("o/r", "user:ann", "user:bob"))
+	require.False(t, h.lastChanges()[0].Postponed)
+	require.True(t, h.lastChanges()[1].Postponed)
+	require.Equal(t, "c1 wait", h.sees(0, "ann", "bob"))
+
+	h.write(&wire.Batch{RefilingRoom: &wire.RefilingRoom{ResumeThrough: h.Meta().Epoch}})
+	require.False(t, h.lastChanges()[0].Postponed)
+	h.write(roomFor(forOne), setReaders("o/r", "user:bob"))
+	require.False(t, h.lastChanges()[0].Postponed)
+	h.refile()
+	require.Equal(t, "- c1", h.sees(0, "ann", "bob"))
+}
+
+func TestASmallRefilingNeedsNoRoom(t *testing.T) {
+	h := withFiles(t, 10)
+	h.write(roomFor(0), setReaders("o/r", "user:bob"))
+	require.Empty(t, h.refilingRepos())
+}
+
+func TestAFindingsRefilingWaitsForRoomAsAnyOtherDoes(t *testing.T) {
+	h := withFiles(t, 1000)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
+	h.write(roomFor(0), changeRepo(&wire.SetRepo{Name: "o/r", Findings: []*wire.Finding{{Commit: "c1", Lost: true}}}))
+	require.True(t, h.lastChanges()[0].Postponed)
+}

@@ -4,13 +4,11 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/readerlists"
-	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -25,54 +23,48 @@ const postponeFormat = 6
 // LastResumption leaves a refiling the time to be prepared before longestUnbroken ends it.
 const LastResumption = longestUnbroken - limits.RefilingTime
 
-// Work is what a refiling has shards write.
-type Work struct {
-	// Files get a new row each, and Overlength is as in wire.Commit.
-	Files, Overlength uint64
+// RoomFormat is the first in which each entry says what room there is, whatever command asks for a refiling.
+const RoomFormat = 8
+
+// smallFiles for each shard are never postponed. They take a few kilobytes, and would hold the snapshot horizon back like any others.
+const smallFiles = 64
+
+// rowsOf returns how many ordinary rows a repository's files take.
+func rowsOf(repo *wire.Repo) uint64 {
+	return filesToRefile([]*wire.Repo{repo}) + repo.GetAcknowledged().GetOverlength()/room.RowBytes
 }
 
-func (w *Work) add(repos ...*wire.Repo) {
-	w.Files += filesToRefile(repos)
-	for _, repo := range repos {
-		w.Overlength += repo.GetAcknowledged().GetOverlength()
-	}
-}
-
-// WorkOf returns what a change of settings would have refiled. It is nothing if the change leaves every Word alone, or joins a refiling that is postponed.
-func (v *View) WorkOf(c *wire.SetRepo) (work Work) {
-	repo := v.repos.Named(c.Name)
-	if repo == nil || v.index.running[repo.Id].GetPostponed() || !changesWord(repo, c) {
-		return work
-	}
-	work.add(append(v.repos.RefsOf(repo.Id), repo)...)
-	if history := v.repos.HistoryOf(repo); history != nil {
-		work.add(history)
-	}
-	return work
-}
-
-func changesWord(repo *wire.Repo, c *wire.SetRepo) bool {
-	next := proto.CloneOf(repo)
-	repos.AssignSettings(next, c)
-	switch {
-	case c.NewName != nil && repos.OwnerOf(*c.NewName) != repos.OwnerOf(repo.Name):
-		return true
-	case next.Public != repo.Public, next.Fork != repo.Fork, next.Archived != repo.Archived, next.History != repo.History, next.Unconfirmed != repo.Unconfirmed:
-		return true
-	case repo.Public && access.Public(0, next.Stars) != access.Public(0, repo.Stars):
-		return true
-	}
-	return !slices.Equal(next.Readers, repo.Readers)
-}
-
-// Coming returns what the running refilings have yet to add to the shards' runs.
-func (v *View) Coming() (work Work) {
-	for id := range v.index.running {
-		if repo := v.repos.At(id, rows.Now); repo != nil {
-			work.add(repo)
+// takeRoom counts the refiling of some changes against the entry's room, or returns how long it must wait.
+// sizes has each repository's rows, and before its Word. An opening doesn't wait, since the change that began it had room.
+func (t *Txn) takeRoom(changes []*wire.AccessChange, sizes map[uint32]uint64, before map[uint32]uint32) (waitUs uint64) {
+	var needed uint64
+	mayWait := false
+	for _, c := range changes {
+		if before[c.Repo] != 0 && !t.index.running[c.Repo].GetPostponed() {
+			needed += sizes[c.Repo]
+			mayWait = mayWait || mayStayFiled(before[c.Repo], c.Word) && !access.Word(before[c.Repo]).IsOpening()
 		}
 	}
-	return work
+	given, isSmall := t.entry.Batch.RefilingRoom, needed <= smallFiles*uint64(t.meta.Cluster.Serving().Len())
+	if given != nil && mayWait && !isSmall && t.meta.RefiledFiles-t.refiledBefore+needed > given.Files {
+		return given.WaitUs
+	}
+	t.meta.RefiledFiles += needed
+	return 0
+}
+
+// Coming returns the rows that the refilings which shards are preparing will add, and the same for those that are postponed.
+func (v *View) Coming() (preparing, postponed uint64) {
+	for id, r := range v.index.running {
+		switch repo := v.repos.At(id, rows.Now); {
+		case repo == nil:
+		case r.Postponed:
+			postponed += rowsOf(repo)
+		default:
+			preparing += rowsOf(repo)
+		}
+	}
+	return preparing, postponed
 }
 
 // Postponed counts the refilings that wait for room.
@@ -125,13 +117,16 @@ func (v *View) hasNewReaders(r *wire.Refiling) bool {
 	return !readerlists.HasAll(before.Principals, after.Principals)
 }
 
-// resumeRefilings has shards prepare the postponed refilings that are due.
+// resumeRefilings has shards prepare the postponed refilings that are due, or that the leader has found room for.
 func (t *Txn) resumeRefilings() {
 	for _, repo := range slices.Sorted(maps.Keys(t.index.running)) {
-		if r := t.index.running[repo]; !r.Postponed || t.meta.AgeUs < r.DueAgeUs {
+		r := t.index.running[repo]
+		fits := t.meta.HasFormat(RoomFormat) && r.Began <= t.entry.Batch.RefilingRoom.GetResumeThrough()
+		if !r.Postponed || t.meta.AgeUs < r.DueAgeUs && !fits {
 			continue
 		}
 		t.changeRefiling(repo, func(r *wire.Refiling) {
+			r.DueAgeUs = min(r.DueAgeUs, t.meta.AgeUs)
 			r.Postponed, r.ResumedAgeUs = false, t.meta.AgeUs
 			t.restate(r)
 		})

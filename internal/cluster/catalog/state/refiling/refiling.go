@@ -128,15 +128,18 @@ func (t *Txn) ChangeWords(repos []*wire.Repo, change func()) {
 	t.ChangeWordsPostponing(0, repos, change)
 }
 
-// ChangeWordsPostponing is ChangeWords for a refiling that should wait so many microseconds, or none.
+// ChangeWordsPostponing is ChangeWords for a refiling that a leader of format 6 has had wait so many microseconds, or none.
 func (t *Txn) ChangeWordsPostponing(waitUs uint64, repos []*wire.Repo, change func()) {
-	before, files := map[uint32]uint32{}, filesToRefile(repos)
+	before, sizes, files := map[uint32]uint32{}, map[uint32]uint64{}, filesToRefile(repos)
 	for _, repo := range repos {
-		before[repo.Id] = repo.Word
+		before[repo.Id], sizes[repo.Id] = repo.Word, rowsOf(repo)
 	}
 	first := len(t.entry.Update.Access)
 	change()
 	isHuge := t.entry.PreparesLargeSteps && files >= HugeFiles*uint64(t.meta.Cluster.Serving().Len())
+	if t.meta.HasFormat(RoomFormat) {
+		waitUs = cmp.Or(waitUs, t.takeRoom(t.entry.Update.Access[first:], sizes, before))
+	}
 	var due uint64
 	if waitUs > 0 && t.meta.HasFormat(postponeFormat) && t.isWorthPostponing(files, len(repos)) {
 		due = t.dueAfter(waitUs)

@@ -37,13 +37,15 @@ type Txn struct {
 	entry  *fold.Entry
 	damage *damage.View
 	pushes *pushqueue.Queue
+	// refiledBefore is Meta.refiled_files as the entry began.
+	refiledBefore uint64
 }
 
 // NewTxn returns the Txn of an entry.
 func NewTxn(entry *fold.Entry, index Index, table *access.Table, repos *repos.View, lists *readerlists.View, damage *damage.View, pushes *pushqueue.Queue) *Txn {
 	return &Txn{
 		View: NewView(entry.Meta, index, table, repos, lists),
-		rows: entry.Rows, entry: entry, damage: damage, pushes: pushes,
+		rows: entry.Rows, entry: entry, damage: damage, pushes: pushes, refiledBefore: entry.Meta.RefiledFiles,
 	}
 }
 
