@@ -50,27 +50,34 @@ func (s *Server) findNumbered(ctx context.Context, req request, caller string) (
 	}
 	key := walk{caller, req.query, req.check}
 	snapshots := []string{""}
-	switch earlier := s.walks.snapshotOf(key); {
-	case req.page == 1 || earlier == "":
+	earlier := s.walks.of(key)
+	switch {
+	case req.page == 1 || earlier.snapshot == "":
 	case req.check == 0:
-		snapshots = []string{earlier}
+		snapshots = []string{earlier.snapshot}
 	default:
-		snapshots = append(snapshots, earlier) // An earlier run of the search may have left it, so the newest goes first.
+		snapshots = append(snapshots, earlier.snapshot) // An earlier run of the search may have left it, so the newest goes first.
 	}
 	for _, snapshot := range snapshots {
 		pinned := req
 		pinned.snapshot = snapshot
 		found, err := s.findPage(ctx, pinned)
 		if err != nil {
+			if api.HasCode(err, api.CodeSnapshotExpired) && !earlier.hasFirstPage {
+				s.walks.remember(key, remembered{}, 0) // The next run's first page may go to another gateway again.
+			}
 			return nil, err
 		}
 		if req.check != 0 && req.check != checkOf(found.digestOfEarlier) {
 			continue
 		}
+		now := remembered{snapshot: found.snapshot, hasFirstPage: req.page == 1}
 		if req.hasCheckedNext() {
-			s.walks.remember(walk{caller, req.query, checkOf(found.digest.Sum64())}, found.snapshot, checkedAge)
-		} else if snapshot == "" {
-			s.walks.remember(key, found.snapshot, walkAge)
+			s.walks.remember(walk{caller, req.query, checkOf(found.digest.Sum64())}, now, checkedAge)
+		}
+		// `gh api` can look like gh's search, and yet count its pages itself.
+		if snapshot == "" && req.check == 0 {
+			s.walks.remember(key, now, walkAge)
 		}
 		return found, nil
 	}
@@ -88,21 +95,23 @@ type walk struct {
 }
 
 type remembered struct {
-	snapshot string
-	until    time.Time
+	snapshot     string
+	hasFirstPage bool
+	until        time.Time
 }
 
 // walks is safe for concurrent use.
 type walks struct{ snapshots *lru.Cache[walk, remembered] }
 
-// snapshotOf returns "" if no earlier page is remembered.
-func (w walks) snapshotOf(key walk) string {
+// of returns no snapshot if no earlier page is remembered.
+func (w walks) of(key walk) remembered {
 	if found, ok := w.snapshots.Get(key); ok && time.Now().Before(found.until) {
-		return found.snapshot
+		return found
 	}
-	return ""
+	return remembered{}
 }
 
-func (w walks) remember(key walk, snapshot string, age time.Duration) {
-	w.snapshots.Add(key, remembered{snapshot, time.Now().Add(age)}, len(key.caller)+len(key.query)+len(snapshot))
+func (w walks) remember(key walk, page remembered, age time.Duration) {
+	page.until = time.Now().Add(age)
+	w.snapshots.Add(key, page, len(key.caller)+len(key.query)+len(page.snapshot))
 }

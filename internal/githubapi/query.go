@@ -60,7 +60,8 @@ func translate(typed string, isGh bool) (string, error) {
 		tr.terms, end = append(tr.terms, next), t.End
 	}
 	for i, t := range tr.terms {
-		isAlone := isAt(tr.terms, i-1, query.TokenOpen) && isAt(tr.terms, i+1, query.TokenClose)
+		rest := slices.DeleteFunc(slices.Clone(tr.terms[i:]), func(t term) bool { return t.text == "" })
+		isAlone := isAt(tr.terms, i-1, query.TokenOpen) && isAt(rest, 0, query.TokenClose)
 		if t.text == "" && (isAlone || isAt(tr.terms, i-1, query.TokenAnd, query.TokenOr) || isAt(tr.terms, i+1, query.TokenAnd, query.TokenOr)) {
 			return "", api.Errorf(api.CodeInvalidQuery, "Put it at the end, with no operator.", "%s: is for the whole query", t.Qualifier)
 		}

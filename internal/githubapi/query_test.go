@@ -45,6 +45,7 @@ var translations = map[string]string{
 	`(a lang:go b lang:c) OR c`:            `(content:"a" (lang:go OR lang:c) content:"b") OR content:"c"`,
 	`a org:c AND repo:c/x`:                 `content:"a" org:c AND repo:c/x`,
 	`/a:" b./" /c:" d./"`:                  `content:/a: b./ content:/c: d./`,
+	`(/a:" b./" OR c)`:                     `(content:/a: b./ OR content:"c")`,
 	`NOT lang:go a OR b lang:go`:           `-lang:go content:"a" OR content:"b" lang:go`,
 	`a OR b NOT extension:go`:              `( content:"a" OR content:"b" ) -path:/\.go$/`,
 	`uses:Open case:yes ref:v1 fork:true`:  `uses:Open case:yes ref:v1`,
@@ -59,7 +60,7 @@ func TestTranslations(t *testing.T) {
 		require.NoError(t, err, typed)
 	}
 	for _, typed := range []string{"", "x size:>10", "x in:name", "x -in:path", "x fork:maybe", `/f(/`, `"open`, "x language:nonesuch",
-		"x type:diff", "NOT fork:true x", "x AND in:file", "(in:path) x", `x extension:"go repo:a/b"`, `path:"src lang:go"`} {
+		"x type:diff", "NOT fork:true x", "x AND in:file", "(in:path) x", "x (in:file fork:true)", `x extension:"go repo:a/b"`, `path:"src lang:go"`} {
 		_, err := translate(typed, true)
 		require.True(t, api.HasCode(err, api.CodeInvalidQuery), "%s: %v", typed, err)
 	}

@@ -13,7 +13,7 @@ import (
 
 var (
 	// quotedRegexEnd matches a regex that gh has quoted from its first colon on, as in /key:" \\d+/", with any character that runs on from it.
-	quotedRegexEnd = regexp.MustCompile(`(?:^|\s)/[^:]*:"(?:[^"\\]|\\.)*/"\S?`)
+	quotedRegexEnd = regexp.MustCompile(`(?:^|\s)\(*/[^:]*:"(?:[^"\\]|\\.)*/"\S?`)
 	// quotedValue matches a term whose value is in quotes.
 	quotedValue = regexp.MustCompile(`(?s)^-?([a-zA-Z]+):(".*")$`)
 	// laterQualifier matches a value that goes on with another qualifier, because several terms were one argument.
@@ -47,7 +47,7 @@ func (q quoting) mend(typed string) (string, error) {
 	}
 	typed = quotedRegexEnd.ReplaceAllStringFunc(typed, func(found string) string {
 		start, quoted, _ := strings.Cut(found, ":")
-		if end, ok := q.unquoted(quoted); ok && endsWithRegex(start+":"+end) {
+		if end, ok := q.unquoted(quoted); ok && endsWithRegex(strings.TrimLeft(start, "( \t\r\n")+":"+end) {
 			return start + ":" + end
 		}
 		return found

@@ -92,6 +92,16 @@ func TestGitHubsPagesByNumberKeepToOneCommit(t *testing.T) {
 	}
 }
 
+func TestGhsPagesThatAScriptNumbersKeepToOneCommit(t *testing.T) {
+	c := start(t)
+	c.pushTwoPages("c1")
+	gh.page(c, "needle", "1")
+	c.pushTwoPages("c2")
+	second := gh.page(c, "needle", "2")
+	require.Len(t, second.Items, 50)
+	require.NotContains(t, strings.Join(second.paths(), " "), "c2")
+}
+
 func TestGhsNextPageAtAnotherGatewayFollowsItsLastOrFails(t *testing.T) {
 	c := start(t)
 	c.pushTwoPages("c1")
@@ -136,6 +146,31 @@ func TestAPlainNumberAtAnotherGatewayMixesNoCommits(t *testing.T) {
 	c.pushTwoPages("c2")
 	second := anyClient.page(c.anotherGateway(func(*Config) {}), "needle", "2")
 	require.NotContains(t, strings.Join(second.paths(), " "), "c2", "the second page is of another commit")
+}
+
+// forgetful is a searcher for which every snapshot has expired.
+type forgetful struct{ Searcher }
+
+func (f forgetful) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out searcher.PageOutput) (*api.SearchResponse, error) {
+	if req.Snapshot != "" {
+		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again.", "the snapshot has expired")
+	}
+	return f.Searcher.Search(ctx, who, req, out)
+}
+
+func TestAGatewayThatGetsOnlyLaterPagesRefusesNoSearchForGood(t *testing.T) {
+	c := start(t, func(cfg *Config) { cfg.Searcher = forgetful{cfg.Searcher} })
+	c.pushTwoPages("c1")
+	for _, want := range []int{http.StatusOK, http.StatusGone, http.StatusOK} {
+		require.Equal(t, want, anyClient.page(c, "needle", "2").status)
+	}
+}
+
+func TestAScriptThatLooksLikeGhKeepsItsBackslashes(t *testing.T) {
+	knownbug.Expect(t, "`gh api` with text matches and both numbers has its escapes read as Go's", "the backslash is lost")
+	c := start(t)
+	c.pushPublic(map[string]string{"a": `total: %d\n`})
+	require.Len(t, gh.page(c, `"total: %d\n"`, "1").Items, 1, "the backslash is lost")
 }
 
 // amending is a searcher whose pages get one more gap.
