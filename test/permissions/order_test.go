@@ -281,6 +281,24 @@ func TestAnOrganisationThatIsRefusedCostsOnlyItsOwnReaders(t *testing.T) {
 	c.requireFinds("api", "", "web")
 }
 
+func TestAnOrganisationWhoseRepositoriesAreNotListedCostsOnlyItsOwnReaders(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	c.addOrg("side", "boss", "private")
+	c.addRepo("side/toy", true)
+	c.addTeam("side", "players", "read", code, nil, "bob")
+	c.s.source[1] += "/acme"
+	c.s.source = append(c.s.source, "--gitea", c.proxyURL+"/side")
+	c.s.once()
+	c.do("DELETE "+c.team+"/members/bob", nil)
+	c.intercept("side/repos", failing(http.StatusForbidden))
+	c.s.tryOnce()
+	before := c.s.lease().CopiedAt
+	c.s.tryOnce()
+	require.True(t, c.s.lease().CopiedAt.After(before))
+	c.requireFinds("api", "", "web")
+}
+
 func TestAHostThatGrowsDuringEachListingFailsNoPass(t *testing.T) {
 	t.Parallel()
 	c := startCompany(t)

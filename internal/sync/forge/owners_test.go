@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/forge/forgetest"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -129,6 +130,36 @@ func TestAnOrganisationThatFailsCostsOnlyItsOwnReaders(t *testing.T) {
 			}
 		})
 	}
+}
+
+// With seats for no one, it would empty the other groups that are invited to its projects.
+func TestAGroupWhoseSeatsAreNotListedShutsNoOneOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lab := hourlyGitLab(small, 400)
+		lab.Trouble = func(w http.ResponseWriter, _ *http.Request) bool { badGateway(w); return true }
+		reading := &gitLabReading{found: newFindings(), api: hostOf(t, lab, nil, "").rest("")}
+		seats, err := reading.readSeats(t.Context(), []string{"west"})
+		require.NoError(t, err)
+		require.Contains(t, reading.found.Failed, OwnerPart("west"))
+		require.Empty(t, seats)
+	})
+}
+
+func TestOneInstallationsLimitStopsNoOthersListing(t *testing.T) {
+	knownbug.Expect(t, "one installation's rate limit stops the listing of a whole host", "the others aren't listed")
+	synctest.Test(t, func(t *testing.T) {
+		e := forgetest.NewEnterprise(3, 10)
+		e.Trouble = func(w http.ResponseWriter, r *http.Request) bool {
+			isMeant := strings.HasSuffix(r.URL.Path, "/orgs/o1/repos")
+			if isMeant {
+				w.Header().Set("Retry-After", "3000")
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
+			return isMeant
+		}
+		listed, _ := hostOfEnterprise(t, e, 0).orgs[0].List(new(Pacer).Context(t.Context()))
+		require.GreaterOrEqual(t, len(listed), 20, "the others aren't listed")
+	})
 }
 
 func TestManyOrganisationsThatFailAreAHostThatFails(t *testing.T) {

@@ -200,7 +200,9 @@ func (g giteaSurveyor) listOrgs(ctx context.Context, found *findings) ([]giteaOw
 	if g.orgs[0].isWholeHost() {
 		return list[giteaOwner](ctx, g.rest(""), "admin/orgs")
 	}
-	return listOfEach(g.orgs, found, func(org *Org) ([]giteaOwner, error) {
+	// The teams of one that has failed may have repositories that aren't listed.
+	readable := slices.DeleteFunc(slices.Clone(g.orgs), func(org *Org) bool { return found.Failed[OwnerPart(org.name)] != nil })
+	return listOfEach(readable, found, func(org *Org) ([]giteaOwner, error) {
 		owner, _, err := get[giteaOwner](ctx, g.rest(""), "orgs/"+url.PathEscape(org.name))
 		if err != nil {
 			return nil, err

@@ -225,8 +225,11 @@ func (r *gitLabReading) readSeats(ctx context.Context, tops []string) (map[strin
 			ID     int64 `json:"id" need:"true"`
 			Locked *bool `json:"locked"`
 		}](ctx, r.api, "groups/"+url.PathEscape(top)+"/billable_members")
-		if err := r.found.noteOwner(top, err); err != nil {
-			return nil, err
+		if err != nil {
+			if err := r.found.noteOwner(top, err); err != nil {
+				return nil, err
+			}
+			continue // Its projects are dropped, and the groups that are invited to them keep their members.
 		}
 		seats[top] = map[int64]bool{}
 		for _, user := range billable {

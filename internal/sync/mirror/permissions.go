@@ -436,7 +436,7 @@ func (k *copier) fetchAgain(ctx context.Context, repos []api.Repo) {
 			case !isListed:
 				k.checks.note(key, asked, errNotMirrored)
 			case ctx.Err() == nil:
-				k.mirror.jobs.urge(k.mirror.syncJob(t))
+				k.mirror.jobs.urge(k.mirror.pollJob(t)) // A grant can wait, so it leaves the rate limit's reserve to removals.
 				k.checks.await(ctx, &repo, asked)
 			}
 			return nil

@@ -68,9 +68,6 @@ func rightsOf(survey *forge.Survey, names naming, isLinked bool, failedBefore []
 		r.teams[team], r.sparedTeams[team] = accounts, r.doubt != nil && survey.AccountsAreGrantees
 	}
 	r.mayHideAccounts = (r.mayHideAccounts || survey.HasSilentOwner) && survey.AccountsAreGrantees
-	if r.mayHideAccounts && r.Share != "" {
-		r.sparedTeams[r.Accounts()] = true // It gives no right, and keeps other shares from deleting their tokens.
-	}
 	if r.doubt != nil {
 		// A repository that is spared may have any of them.
 		for group, members := range survey.Groups {
