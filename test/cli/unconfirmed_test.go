@@ -66,7 +66,10 @@ func TestReadersOfAPrivateCloneAreLetInByWhateverVouchesForIt(t *testing.T) {
 			s.must("push", "--wait", clone)
 		}},
 		"a push by name": {func(s site, clone string) { s.must("push", "--wait", "--repo=acme/api", clone) }, true},
-		"trust":          {func(s site, _ string) { s.must("repo", "set", "acme/api", "--trust-source") }, true},
+		"trust and a push": {func(s site, clone string) {
+			s.must("repo", "set", "acme/api", "--trust-source")
+			s.must("push", "--wait", clone)
+		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,7 +81,9 @@ func TestReadersOfAPrivateCloneAreLetInByWhateverVouchesForIt(t *testing.T) {
 			}
 			s.must("push", "--wait", clone.Path)
 			if !test.givesItsOwn {
+				clone.Git("switch", "--create", "unpushed")
 				clone.Commit(files{"b": "embargoed\n"})
+				clone.Git("switch", "main")
 			}
 			change, err := s.admin.ChangeRepo(t.Context(), "acme/api", api.RepoPatch{Readers: &[]string{"user:ann"}})
 			require.NoError(t, err)
