@@ -29,7 +29,9 @@ Each was settled for what withholds.
 | A public clone of an earlier release has a closed origin | It turns private at its first check. `spur repo set --public` opens it again, and the origin is then recorded as closed | Assuming that it was closed when it was published, which is the leak itself |
 | A ref was pushed while the repository was private | It waits for a push from a clone that has it | The origin's word alone: the clone's user may have deleted it for a reason |
 | The indexed commit wasn't the origin's, and the clone lacks it | `--repo` | Taking `HEAD`, which may be older, and have what was cleaned out |
-| `--repo` pushes a commit that the origin's tracking branch reaches | It is stored as the origin's, so the origin can withdraw it | Storing it as named, which would keep a purged secret until someone noticed |
+| A commit has no evidence, and the clone's unpushed work follows it | It waits until `HEAD` is the origin's | Vouching for any ancestor of `HEAD`. [That leaked](bugs/the-rules-on-evidence-had-gaps.md): an earlier release may have fetched it |
+| The admin trusts a source | That vouches for nothing until the next push or pass | Vouching for what is indexed, which may be a fork's |
+| `--repo` pushes a commit that the origin's tracking branch reaches, or a tag that any does | It is stored as the origin's, so the origin can withdraw it | Storing it as named, which would keep a purged secret until someone noticed |
 | A private mirror's host gives no id | Its commits have the evidence `path`, which admits nobody until the admin trusts the source | Asking only once there are readers: a fork may have taken the path by then |
 | A list names a clone's path | It needs trust, as any mirror with no id does | Treating it as a clone: it is fetched like a mirror, and has no checkout to go by |
 | A write replaces the origin, and leaves out the trust | Trust stays. Only a write that changes nothing else ends it | Trusting the client to send it back, which 5d20ddae doesn't |
@@ -37,6 +39,8 @@ Each was settled for what withholds.
 ## What can't hold
 
 - An origin that is reached by ssh or as a folder has no id. A fork that takes its URL, and that the user then pulls, counts as the project.
+- `--repo` never calls the origin. So the id is learnt at the next check, and a tag that is on none of the origin's branches counts as named.
+- A snapshot needs a reader's right then and now. So once a repository is readable again, a snapshot from before it was withheld shows the lost commit for the rest of its life, as after any force-push.
 - Git can't tell a hidden ref from a deleted one. Such a ref is withheld, and comes back once it is listed.
 
 ## The oracle

@@ -56,7 +56,7 @@ func whyReadersWait(repo *api.Repo) string {
 func tellWhatReadersAwait(cmd *cobra.Command, c *client.Client, name string, change *api.Change) {
 	repo, err := c.Repo(cmd.Context(), name)
 	if err == nil && repo.ReadersWait {
-		notef(cmd.ErrOrStderr(), "%s is changed, but its readers %s.\nRun 'spur push' there, unless 'spur up' or a sync follows it. To share its HEAD for good, run: %s",
+		notef(cmd.ErrOrStderr(), "%s is changed, but its readers %s.\nRun 'spur push' there, unless 'spur up' or a sync follows it. To share its HEAD for good, first run: %s",
 			name, whyReadersWait(repo), mirror.TrustCommand(name))
 		return
 	}

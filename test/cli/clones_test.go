@@ -5,6 +5,8 @@ package cli_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
 )
@@ -104,4 +107,28 @@ func TestUpGivesReadersACommitAfterGitPush(t *testing.T) {
 	u.awaitLines("needle", "acme/api/a:1:needle 1")
 	clone.Git("push")
 	u.awaitLines("needle", "acme/api/a:1:needle 2")
+}
+
+func TestAWebServerThatIsSilentNeitherClosesAnSSHCloneNorEndsItsChecks(t *testing.T) {
+	t.Parallel()
+	s := newUser(t).site(t)
+	proxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(proxy.Close)
+	clone, origin := newClone(t)
+	clone.Git("remote", "set-url", "origin", "git@git.invalid:acme/api.git")
+	for name, value := range map[string]string{
+		"HTTPS_PROXY": proxy.URL, "https_proxy": proxy.URL, "NO_PROXY": "", "no_proxy": "",
+		"GIT_SSH_VARIANT": "simple", "GIT_SSH_COMMAND": "git upload-pack '" + origin.Path + "' #",
+	} {
+		s.setenv(name, value)
+	}
+	s.must("push", "--wait", "--public", clone.Path)
+	repo, err := s.admin.Repo(t.Context(), "acme/api")
+	require.NoError(t, err)
+	require.Equal(t, api.CloneOrigin{Unasked: true}, repo.CloneOrigin)
+
+	wasOpen := api.SourceCheck{CloneOrigin: &api.CloneOrigin{}}
+	require.NoError(t, s.admin.PatchRepo(t.Context(), "acme/api", api.RepoPatch{Check: &wasOpen}))
+	require.Contains(t, s.run("push", clone.Path).Stderr, "doesn't answer")
+	s.finds("", "needle", "acme/api")
 }

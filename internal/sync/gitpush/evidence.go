@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -20,7 +21,7 @@ var errKeepsNoEvidence = errors.New("the cluster can't record what vouches for a
 func (s *Source) evidenceFor(ctx context.Context, repo *api.Repo, ref git.Ref, isGuess bool) api.Evidence {
 	clone, isFolder := s.folderClone()
 	switch {
-	case s.TakeOver && isFolder && clone.IsAncestor(ctx, ref.Commit, fetchedBranches(ctx, clone)[ref.Name]):
+	case s.TakeOver && isFolder && seemsPushed(ctx, clone, ref):
 		return api.EvidenceOrigin // So the origin can withdraw it.
 	case s.TakeOver:
 		return api.EvidenceNamed
@@ -38,6 +39,24 @@ func (s *Source) evidenceFor(ctx context.Context, repo *api.Repo, ref git.Ref, i
 		return api.EvidenceTrust
 	}
 	return api.EvidenceOwn
+}
+
+// seemsPushed reports a commit that the clone has seen at its origin: on the branch of that name, on the default one for
+// a detached HEAD, and on any for a tag, since git keeps no copy of an origin's tags.
+func seemsPushed(ctx context.Context, clone git.Repo, ref git.Ref) bool {
+	urls, _ := clone.Remotes(ctx) // What can't be read hasn't been fetched.
+	tracking := "refs/remotes/" + remotes(urls).ownName() + "/"
+	if branch, isBranch := strings.CutPrefix(ref.Name, api.BranchPrefix); isBranch {
+		return clone.IsAncestor(ctx, ref.Commit, commitAt(ctx, clone, tracking+cmp.Or(branch, "HEAD")))
+	}
+	found, err := clone.Run(ctx, "for-each-ref", "--count=1", "--contains="+ref.Commit, tracking)
+	return err == nil && found != ""
+}
+
+// commitAt returns "" if a clone has no such ref.
+func commitAt(ctx context.Context, clone git.Repo, name string) string {
+	commit, _ := clone.Run(ctx, "rev-parse", "--verify", "--quiet", name+"^{commit}")
+	return commit
 }
 
 // withEvidence completes a push's header. The two flags say the same to a cluster whose upgrade isn't finished.
@@ -170,7 +189,7 @@ func (s *Source) ownFindings(ctx context.Context, c *client.Client, before *api.
 	if pushed.Repo == "" {
 		_, headErr := clone.Head(ctx)
 		isReadable := headErr == nil
-		isVoucher := IsShared(before) && before.Origin.Place == s.Origin.Place && before.Evidence != api.EvidenceOrigin && s.hasNoteOf(ctx, before)
+		isVoucher := IsShared(before) && before.Origin.Place == s.Origin.Place && (before.Evidence != api.EvidenceOrigin || before.Origin.Trusted) && s.hasNoteOf(ctx, before)
 		if !isVoucher || before.IsWithheld() || !isReadable || isNarrow(ctx, clone) || clone.HasOnABranch(ctx, before.AcknowledgedCommit) {
 			return nil, nil
 		}

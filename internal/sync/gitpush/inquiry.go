@@ -98,6 +98,7 @@ func (q *Inquiry) settle(ctx context.Context) error {
 	if err := q.host.askAsStranger(ctx, listErr); err != nil {
 		return err
 	}
+	q.host.learnID(ctx)
 	switch {
 	case head == "" && IsBlank(q.repo) && len(q.origin.listing.Commits) == 0:
 		q.Ref, q.isHead = git.Ref{}, true // The project is empty.
@@ -182,6 +183,11 @@ func (q *Inquiry) whyNotAfter(ctx context.Context, local git.Ref, indexed indexe
 		return cmp.Or(err, errElsewhere)
 	case wasOrigins:
 		return nil
+	}
+	// Readers who were given a branch that the origin never had get another only if that continues it.
+	leavesBranch := indexed.commit == q.repo.AcknowledgedCommit && local.Name == q.followed && q.followed != api.BranchPrefix+q.repo.Branch
+	if leavesBranch && indexed.Evidence != api.EvidenceNone && !commits.IsAncestor(ctx, indexed.commit, local.Commit) {
+		return errEarlier
 	}
 	// The indexed commit may be one that takes a secret out. A clone that lacks it, or part of its history, can't show what came before it.
 	canTell := q.clone.Holds(ctx, indexed.commit) && (!q.clone.IsShallow(ctx) || commits.SharesHistory(ctx, local.Commit, indexed.commit))
@@ -273,7 +279,7 @@ func (q *Inquiry) spareRefs(ctx context.Context, facts *RefFacts, local []git.Re
 	for _, ref := range facts.lacking() {
 		isLocal := slices.ContainsFunc(local, func(own git.Ref) bool { return own.Name == ref.Ref })
 		facts.Unseen[ref.Ref] = false
-		if !isLocal && q.origin.listing.Commits[ref.Ref] == "" && q.followed != "" {
+		if !isLocal && q.origin.listedToLogin[ref.Ref] == "" && q.followed != "" {
 			lost = append(lost, ref.Ref)
 		}
 	}
@@ -300,7 +306,7 @@ func (q *Inquiry) forget(name string) {
 // findings returns the origin's word on what the server had as it was listed. commit is the default branch's now.
 func (q *Inquiry) findings(ctx context.Context, commit string) (found []api.Finding, failure error) {
 	add := func(ref, name string, indexed indexedCommit) {
-		finding, err := q.judge(ctx, name, indexed)
+		finding, err := q.judge(ctx, cmp.Or(ref, "HEAD"), name, indexed)
 		if finding != (api.Finding{}) && err == nil {
 			finding.Ref, finding.Commit = ref, indexed.commit
 			found = append(found, finding)
@@ -319,10 +325,10 @@ func (q *Inquiry) findings(ctx context.Context, commit string) (found []api.Find
 	return found, failure
 }
 
-// judge returns a zero finding if an indexed commit's standing is right. name is that of the origin's ref which should have it.
+// judge returns a zero finding if an indexed commit's standing is right. own is the clone's name for it, and name that of the origin's ref.
 // Only what has vouched for a commit can withdraw it.
-func (q *Inquiry) judge(ctx context.Context, name string, indexed indexedCommit) (api.Finding, error) {
-	isInClone := func() bool { return q.cloneHas(ctx, name, indexed.commit) }
+func (q *Inquiry) judge(ctx context.Context, own, name string, indexed indexedCommit) (api.Finding, error) {
+	isInClone := func() bool { return q.cloneHas(ctx, own, indexed) }
 	switch indexed.Evidence {
 	case api.EvidenceHook:
 		return findingOf(indexed, isInClone(), api.EvidenceHook), nil
@@ -345,13 +351,13 @@ func (q *Inquiry) judge(ctx context.Context, name string, indexed indexedCommit)
 	return findingOf(indexed, false, ""), nil
 }
 
-// cloneHas reports a commit that the clone has under a ref of its own, and hasn't only fetched.
-func (q *Inquiry) cloneHas(ctx context.Context, name, commit string) bool {
-	if !strings.HasPrefix(name, api.TagPrefix) {
-		return commit == q.head || q.clone.HasOnABranch(ctx, commit)
+// cloneHas reports a commit that the clone has under a ref of its own, and hasn't only fetched. One with no evidence must be
+// that very ref's, since an earlier release may have fetched it, and what follows it in the clone may take a secret out.
+func (q *Inquiry) cloneHas(ctx context.Context, name string, indexed indexedCommit) bool {
+	if !strings.HasPrefix(name, api.TagPrefix) && indexed.Evidence != api.EvidenceNone {
+		return indexed.commit == q.head || q.clone.HasOnABranch(ctx, indexed.commit)
 	}
-	tagged, err := q.clone.Run(ctx, "rev-parse", "--verify", "--quiet", name+"^{commit}")
-	return err == nil && tagged == commit
+	return commitAt(ctx, q.clone, name) == indexed.commit
 }
 
 // findingOf returns what to tell the server of a commit that its voucher has or lacks. It is zero if the server knows that.

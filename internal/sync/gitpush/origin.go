@@ -29,7 +29,7 @@ var (
 	errNoBranch    = errors.New("its origin lists no branch for it yet, so it waits for 'git push'")
 	errUnpushed    = errors.New("its clone has commits that its origin lacks, so it waits for 'git push'")
 	errElsewhere   = errors.New("its clone isn't at the branch that its readers follow, so it waits for a checkout of that, and 'git pull'")
-	errEarlier     = errors.New("its HEAD may be older than the indexed commit, which wasn't its origin's, and so may have what that took out")
+	errEarlier     = errors.New("its HEAD may be older than the indexed commit, or lack it, and so may have what that took out, since that wasn't its origin's")
 	errOtherOrigin = errors.New("its origin's host gives that another id than before, so it may be a fork")
 )
 
@@ -68,6 +68,8 @@ type origin struct {
 	*git.Upstream
 	source  *Source
 	listing git.Listing
+	// listedToLogin has the commits that it gave, of which listing may keep only a stranger's part.
+	listedToLogin map[string]string
 	// depths has how far back the commits of each ref have been fetched, where the clone is shallow.
 	depths map[git.Ref]int
 }
@@ -103,7 +105,7 @@ func (o *origin) list(ctx context.Context) error {
 	return o.call(ctx, listWithin, func(ctx context.Context) error {
 		listing, err := o.List(ctx)
 		if err == nil {
-			o.listing = listing
+			o.listing, o.listedToLogin = listing, listing.Commits
 		}
 		return err
 	})

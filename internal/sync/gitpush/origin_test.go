@@ -771,6 +771,7 @@ func TestARemoteThatWasAddedBeforeSharingIsTheOrigin(t *testing.T) {
 	runScript(repo, "git remote add origin "+upstream.Path+"; git push -u origin main")
 	pushByPath(t, s, repo)
 	s.Share("o/r")
+	givesOriginsMain(t, s, repo, upstream)
 	repo.Commit(files{"a": "2"})
 	waitsForGitPush(t, s, repo, upstream)
 }
@@ -901,4 +902,54 @@ func TestASecretThatARepositoryWithNoRemoteHasLostIsWithheldThoughItsPushIsRefus
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 	require.Nil(t, s.Readable("o/r"))
 	require.EqualValues(t, api.AwaitsNamedPush, s.Repo("o/r").SyncError)
+}
+
+func TestACommitWithNoEvidenceWaitsThoughTheClonesUnpushedWorkFollowsIt(t *testing.T) {
+	s, repo, _, _ := sharedClone(t)
+	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+	s.ForgetEvidence("o/r") // An earlier release may have fetched it, after the clone had cleaned it.
+	runScript(repo, "git rm a; c clean")
+	s.Share("o/r")
+	withholds(t, s, repo)
+}
+
+func TestReadersOfANamedBranchGetNoOtherThatLacksIt(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	runScript(repo, "git switch -c public; git rm a; c clean")
+	push(t, s, "o/r", repo.Path)
+	runScript(repo, "git switch main; c b; git push")
+	require.Contains(t, pushByPath(t, s, repo).Stale, "or lack it")
+	require.NotContains(t, s.Readable("o/r"), "a")
+
+	runScript(repo, "git merge public; git push")
+	givesOriginsMain(t, s, repo, upstream)
+}
+
+func TestOriginWithdrawsATagOrADetachedHeadThatItHadWhenTheyWereNamed(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	runScript(repo, "c key; git tag v1; git push origin main v1; git switch --detach")
+	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "", "*")}}
+	source, err := gitpush.Open(repo.Path)
+	require.NoError(t, err)
+	source.TakeOver = true
+	_, err = gitpush.Push(t.Context(), s.Client, source, w.options)
+	require.NoError(t, err)
+	require.Contains(t, s.Readable("o/r:refs/tags/v1"), "key")
+
+	runScript(upstream, "git reset --hard HEAD~; git tag -d v1")
+	result, err := w.try()
+	require.NoError(t, err)
+	require.True(t, result.IsWithheld)
+	require.Equal(t, []string{"refs/tags/v1"}, result.WithheldRefs)
+}
+
+func TestATrustedCloneWithdrawsWhatItsOriginHadVouchedFor(t *testing.T) {
+	s, repo, _, _ := sharedClone(t)
+	origin := s.Repo("o/r").Origin
+	origin.Trusted = true
+	s.Patch("o/r", api.RepoPatch{Origin: &origin})
+	runScript(repo, "git switch --orphan clean; c b; git branch -M main; git remote remove origin; git remote add origin "+repo.Git("remote", "get-url", "origin"))
+	runScript(repo, "git reflog expire --expire=now --all; git gc --prune=now")
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	require.Nil(t, s.Readable("o/r"))
 }

@@ -76,16 +76,20 @@ func (h *originHost) askAsStranger(ctx context.Context, listErr error) error {
 	if listErr != nil && (address == nil || isSSH) {
 		return listErr
 	}
-	access := forge.Anyone
+	access, hasAnswered := forge.Anyone, true
 	if address != nil {
 		err := q.origin.call(ctx, listWithin, func(ctx context.Context) (err error) {
 			access, err = h.tryAccess(ctx, address.String(), listErr == nil)
-			if _, hasAnswered := errors.AsType[*forge.Refusal](err); err != nil && isSSH && !hasAnswered {
-				access, err = forge.Absent, nil // Many ssh hosts have no web server.
-			}
+			_, hasAnswered = errors.AsType[*forge.Refusal](err)
 			return err
 		})
-		if err != nil {
+		// Many ssh hosts have no web server, so silence holds up only an origin that is known to have had one.
+		switch isSilent := err != nil && isSSH && !hasAnswered && ctx.Err() == nil; {
+		case isSilent && h.now.Unasked && !h.wasClosed():
+			return nil
+		case isSilent && q.repo.Evidence == api.EvidenceEarlier:
+			access = forge.Absent
+		case err != nil:
 			return err
 		}
 	}
@@ -94,6 +98,9 @@ func (h *originHost) askAsStranger(ctx context.Context, listErr error) error {
 	}
 	wasOpen := !h.now.Unasked
 	h.now.Closed, h.now.Unasked, h.isOpen = access != forge.Anyone, false, address != nil && access == forge.Anyone
+	if h.now.Closed && h.wasClosed() {
+		return errStaysClosed(q.repo.Name)
+	}
 	if !wasOpen || !h.now.Closed {
 		return listErr
 	}
@@ -104,6 +111,16 @@ func (h *originHost) askAsStranger(ctx context.Context, listErr error) error {
 		return err
 	}
 	return ErrTurnedPrivate
+}
+
+// wasClosed reports a repository that is about to be published again, and whose origin was last found closed.
+func (h *originHost) wasClosed() bool {
+	return !h.inquiry.repo.Public && h.inquiry.repo.CloneOrigin.Closed
+}
+
+// errStaysClosed answers --public, which may be a job's standing flag, and so no one's decision.
+func errStaysClosed(name string) error {
+	return api.Errorf(api.CodeOtherSource, "If it should be public all the same, run 'spur repo set --public "+name+"'.", "%s is private, since %v", name, ErrTurnedPrivate)
 }
 
 // tryAccess counts an origin as closed if it hides the followed branch from strangers. Any other ref that it hides leaves the listing.
@@ -129,6 +146,13 @@ func (h *originHost) checkID(ctx context.Context) error {
 		h.hasCheckedID, h.idErr = true, h.askID(ctx)
 	}
 	return h.idErr
+}
+
+// learnID asks for an id while none is stored, though no commit waits for it. The next new commit may already be a fork's.
+func (h *originHost) learnID(ctx context.Context) {
+	if !strings.HasPrefix(h.stored.ID, h.inquiry.note) {
+		_ = h.checkID(ctx) // With no id to compare, it fails only with the context.
+	}
 }
 
 func (h *originHost) askID(ctx context.Context) error {

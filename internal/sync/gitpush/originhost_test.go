@@ -34,6 +34,7 @@ func newHostedClone(t *testing.T) *hostedClone {
 	h.upstream.Commit(files{"a": "1"})
 	h.id.Store(1)
 	backend := pushtest.Backend(t, root)
+	forStrangers := pushtest.Backend(t, root, "GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=include.path", "GIT_CONFIG_VALUE_0="+h.upstream.Join(".git/strangers"))
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h.calls.Add(1)
 		_, _, hasLogin := r.BasicAuth()
@@ -48,6 +49,8 @@ func newHostedClone(t *testing.T) *hostedClone {
 		case h.isClosed.Load() && !hasLogin:
 			w.Header().Set("WWW-Authenticate", "Basic")
 			w.WriteHeader(http.StatusUnauthorized)
+		case !hasLogin:
+			forStrangers.ServeHTTP(w, r)
 		default:
 			backend.ServeHTTP(w, r)
 		}
@@ -78,8 +81,11 @@ func TestAPublicCloneTurnsPrivateWhenItsOriginDoes(t *testing.T) {
 	require.True(t, h.pull(files{"key": "secret"}).TurnedPrivate)
 	require.False(t, h.server.Repo("o/r").Public)
 
-	t.Log("The admin may open it all the same.")
+	t.Log("A job's standing flag doesn't open it again, but the admin may.")
 	h.server.BeforePush = nil
+	_, err := h.try()
+	require.ErrorContains(t, err, "is private")
+	require.False(t, h.server.Repo("o/r").Public)
 	h.server.Patch("o/r", api.RepoPatch{Public: new(true)})
 	for _, text := range []string{"2", "3"} {
 		h.pull(files{"a": text})
@@ -128,4 +134,29 @@ func TestATreelessCloneDoesNotCallItsOriginForEachCommit(t *testing.T) {
 	h.pushes(commits{})
 	require.Len(t, h.server.Readable("o/r"), commitCount+1)
 	require.Less(t, h.calls.Load(), int64(commitCount))
+}
+
+func TestAnOriginsIDIsStoredThoughTheCloneHasNoNewCommit(t *testing.T) {
+	h := newHostedClone(t)
+	h.isClosed.Store(true)
+	push(t, h.server, "o/r", h.Path)
+	h.server.Share("o/r")
+	pushByPath(t, h.server, h.Dir)
+	h.id.Store(2)
+	require.Contains(t, h.pull(files{"key": "secret"}).Stale, "another id")
+	require.Equal(t, files{"a": "1"}, h.server.Readable("o/r"))
+}
+
+func TestARefThatIsHiddenFromStrangersIsWithheldAndNotDeleted(t *testing.T) {
+	h := newHostedClone(t)
+	h.Git("config", "http.extraHeader", "Authorization: Basic Y2k6cGFzc3dvcmQ=")
+	h.upstream.Git("branch", "rel")
+	h.Git("fetch", "origin", "rel:rel")
+	h.options = gitpush.Options{Public: new(true), Refs: gitpush.Selecting(t, "rel", "")}
+	indexed := commits{"refs/heads/rel": h.Git("rev-parse", "rel")}
+	h.pushes(indexed)
+	h.Git("branch", "-D", "rel")
+	h.upstream.Git("config", "--file", h.upstream.Join(".git/strangers"), "uploadpack.hideRefs", "refs/heads/rel")
+	h.pushes(indexed)
+	require.Nil(t, h.server.Readable("o/r:refs/heads/rel"))
 }

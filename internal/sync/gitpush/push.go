@@ -356,7 +356,7 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 		case api.HasCode(err, api.CodeBaseMismatch), api.HasCode(err, api.CodeChanged):
 		case errors.Is(err, errChanged), errors.Is(err, errSourceMoved):
 		case errors.Is(err, ErrTurnedPrivate) && p.options.publishes():
-			return result, api.Errorf(api.CodeChanged, "If it should be public all the same, run this again.", "%s is now private, since %v", p.source.Name, err)
+			return result, errStaysClosed(p.source.Name)
 		case errors.Is(err, ErrTurnedPrivate):
 			p.hasTurnedPrivate = true
 		case api.HasCode(err, api.CodeHasReaders) && p.wasJustShared(ctx):

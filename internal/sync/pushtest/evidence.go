@@ -86,8 +86,6 @@ func (r *repo) weigh(was api.Repo, check *api.SourceCheck) {
 		}
 		wasTrusted := row.Evidence == api.EvidenceTrust && !r.Origin.Trusted
 		switch {
-		case row.Evidence == api.EvidenceNone && r.Origin.Trusted:
-			row.Evidence = api.EvidenceTrust
 		case wasTrusted && was.Shared:
 			row.Evidence = api.EvidenceEarlier
 		case wasTrusted, r.Unconfirmed && !was.Shared:

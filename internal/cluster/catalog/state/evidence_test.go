@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 const (
@@ -119,6 +120,18 @@ func TestALostCommitIsWithheldFromEverySnapshotUntilItIsFoundAgain(t *testing.T)
 	}
 }
 
+func TestALostCommitStaysOutOfOldSnapshotsOnceItIsReplaced(t *testing.T) {
+	knownbug.Expect(t, "a snapshot shows a lost commit again once its repository is readable", "the old snapshot")
+	h := newHistory(t)
+	h.indexFromSource("o/r", "c1", byOrigin)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
+	before := h.Meta().Visible
+	h.write(&wire.Batch{}, found(&wire.Finding{Commit: "c1", Lost: true}))
+	h.indexFromSource("o/r", "c2", byOrigin)
+	require.Equal(t, "c2", h.sees(0, "ann"))
+	require.NotEqual(t, "c1", h.sees(before, "ann"), "the old snapshot")
+}
+
 func TestEachRefIsWithheldByItself(t *testing.T) {
 	for name, grant := range map[string]*wire.Command{"public": setPublic("o/r"), "reader": setReaders("o/r", "user:ann")} {
 		t.Run(name, func(t *testing.T) {
@@ -179,9 +192,10 @@ func TestTrustOutlastsAClientThatKnowsNothingOfIt(t *testing.T) {
 	h.indexFromSource("o/r", "c1", noEvidence)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
 	setOrigin(&wire.Origin{Trusted: true})
-	require.Equal(t, "c1", h.sees(0, "ann"))
+	require.False(t, h.canRead("ann", "o/r"), "what is indexed may not have come from the source that is trusted")
 
 	h.indexFromSource("o/r", "c2", 0)
+	require.Equal(t, "c2", h.sees(0, "ann"))
 	named := h.fromSource("o/r", "c3", 0)
 	named.GetAccept().TakeOver = true
 	h.write(&wire.Batch{}, named)
@@ -195,10 +209,13 @@ func TestTrustOutlastsAClientThatKnowsNothingOfIt(t *testing.T) {
 
 func TestWhatOnlyTrustVouchedForReachesNoReaderWhoComesAfterItsEnd(t *testing.T) {
 	h := newHistory(t)
-	h.indexFromSource("o/r", "unpushed", noEvidence)
-	for _, isTrusted := range []bool{true, false} {
+	trust := func(isTrusted bool) {
 		h.write(&wire.Batch{}, changeRepo(&wire.SetRepo{Name: "o/r", Source: new("file://host/o/r"), Origin: &wire.Origin{Trusted: isTrusted}}))
 	}
+	h.indexFromSource("o/r", "c1", noEvidence)
+	trust(true)
+	h.indexFromSource("o/r", "unpushed", wire.Evidence_EVIDENCE_TRUST)
+	trust(false)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
 	require.False(t, h.canRead("ann", "o/r"))
 }

@@ -135,9 +135,8 @@ func weighRow(repo, row *wire.Repo, c *wire.SetRepo, finding *wire.Finding) (has
 	default:
 		evidence, isWithdrawn = finding.Evidence, false
 	}
+	// Trust is for the source, and vouches for no commit until that is seen with it. What is indexed may have come from elsewhere.
 	switch isTrusted := isTrustedAfter(repo, c); {
-	case evidence == wire.Evidence_EVIDENCE_NONE && isTrusted:
-		evidence = wire.Evidence_EVIDENCE_TRUST
 	case evidence == wire.Evidence_EVIDENCE_NONE && c.Confirm != "":
 		evidence = wire.Evidence_EVIDENCE_EARLIER
 	case evidence == wire.Evidence_EVIDENCE_TRUST && !isTrusted && repos.IsShared(repo):
