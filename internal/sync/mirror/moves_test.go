@@ -83,15 +83,16 @@ func TestASyncThatCopiesNoReadersGivesNoNewCommitToOutdatedOnes(t *testing.T) {
 		to   project
 		kept []string
 	}{
-		"as it was":   {project{ID: 1, Path: "o/sub/r", Visibility: "internal"}, []string{member, signedIn, admins}},
-		"renamed":     {project{ID: 1, Path: "o/sub/new", Visibility: "internal"}, []string{member, signedIn, admins}},
-		"closed":      {project{ID: 1, Path: "o/sub/r", Visibility: "private"}, []string{member, admins}},
+		"as it was":   {project{ID: 1, Path: "o/o/r", Visibility: "internal"}, []string{member, signedIn, admins}},
+		"renamed":     {project{ID: 1, Path: "o/o/new", Visibility: "internal"}, []string{member, signedIn, admins}},
+		"closed":      {project{ID: 1, Path: "o/o/r", Visibility: "private"}, []string{member, admins}},
+		"moved up":    {project{ID: 1, Path: "o/r", Visibility: "internal"}, []string{admins}},
 		"transferred": {project{ID: 1, Path: "o/other/r", Visibility: "internal"}, []string{admins}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newGroups(t, project{ID: 1, Path: "o/sub/r", Visibility: "internal"})
+			g := newGroups(t, project{ID: 1, Path: "o/o/r", Visibility: "internal"})
 			g.pass()
-			g.spur.Patch("o/sub/r", api.RepoPatch{Readers: &[]string{member, signedIn, admins}})
+			g.spur.Patch("o/o/r", api.RepoPatch{Readers: &[]string{member, signedIn, admins}})
 			g.has(change.to)
 			g.code.Commit(files{"a": "secret"})
 			g.spur.BeforePush = func() { assert.ElementsMatch(t, change.kept, g.spur.Repo(change.to.Path).Readers) }

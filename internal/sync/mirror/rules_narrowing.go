@@ -56,8 +56,17 @@ func awaitRemovals(f *facts) action {
 
 // changesOwner reports a repository that has copied readers, and that its host has under another owner than its origin says.
 func (f *facts) changesOwner(onHost string) bool {
-	was, now := path.Dir(f.repo.Origin.Place), gitpush.RemotePlace("", path.Dir(onHost))
-	return !strings.HasSuffix(strings.ToLower(was), strings.ToLower(now)) && slices.ContainsFunc(f.repo.Readers, copied.IsReader)
+	if !slices.ContainsFunc(f.repo.Readers, copied.IsReader) {
+		return false
+	}
+	was, now := strings.ToLower(path.Dir(f.repo.Origin.Place)), strings.ToLower(gitpush.RemotePlace("", path.Dir(onHost)))
+	if listed := f.target.listed; listed != nil {
+		// Only a listing tells where the host's own path ends, and so a subgroup from a group of its name.
+		if owner, isOnHost := strings.CutPrefix(was, strings.ToLower(path.Dir(placeOf(listed.org.PageURL("any"))))+"/"); isOnHost {
+			return "/"+owner != now
+		}
+	}
+	return !strings.HasSuffix(was, now)
 }
 
 // awaitsMove keeps a repository at its old place until the removals of a survey that has seen it at the new one. So its origin
