@@ -4,7 +4,7 @@
 
 **Cause.** Trust was a part of the origin that each client sent back, and the server couldn't tell a client that vouches from one that doesn't.
 
-**Fix.** [The catalog keeps the trust](../evidence-for-readers.md), and ignores it when it compares origins. A push that states no evidence is told to upgrade. The reproducers now expect format 8, and accept that error. An earlier one, of a repeated take-over, now states evidence.
+**Fix.** [The catalog keeps the trust](../evidence-for-readers.md), and ignores it when it compares origins. A push that states no evidence is told to upgrade. The reproducers now allow format 8, and accept that error. An earlier one, of a repeated take-over, now states evidence.
 
 **Cost.** A program that names a source in its pushes to a shared repository must add `evidence`.
 

@@ -99,6 +99,7 @@ func TestSettings(t *testing.T) {
 	require.Equal(t, want, as[api.Repo](c, c.ok(member, "GET repos/o/new", "")))
 	want.Readers = []string{"team:o/eng", "user:u2"}
 	want.Version, want.NeedsDates, want.DefaultHistory = renamed.Version, true, new(api.History)
+	want.Shared, want.Evidence = true, api.EvidenceNamed
 	require.Equal(t, want, as[api.Repo](c, c.ok(root, "GET repos/o/new", "")))
 	c.ok(root, "PUT repos/o/new", "")
 	c.refused(api.CodeNotFound, member, "GET repos/o/new", "")

@@ -475,7 +475,7 @@ func (h *history) runOther(run func()) {
 // push checks the two rules that hold however a push ends.
 func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 	before, refsBefore, isGuarded := h.repo(), h.indexedRefs(), h.isGuarded()
-	foreignBefore := h.foreignFilesIndexed()
+	foreignBefore, readableBefore := h.foreignFilesIndexed(), h.server.readable()
 	source, err := gitpush.Open(h.Path)
 	require.NoError(h.t, err)
 	h.noteClone(false)
@@ -489,6 +489,9 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 	}
 	if isGuarded {
 		require.Subset(h.t, foreignBefore, h.foreignFilesIndexed(), "a reader has gained another project's file")
+	}
+	if isGuarded && h.hasUpstreamAsOrigin() && before.Origin.Remote == h.ProjectNote && !h.isAway {
+		h.checkKept(readableBefore, before.Branch)
 	}
 	for ref := range refsBefore {
 		if refsAfter[ref] != "" || ref == api.BranchPrefix+after.Branch {
@@ -555,8 +558,11 @@ func (h *history) pushAndCheck(mustFollow bool) {
 	}
 	if tip, exists := atSource[api.BranchPrefix+repo.Branch]; exists {
 		// A HEAD that is detached at origin's commit goes by that branch's name, as in CI.
-		fetched := h.Git("for-each-ref", "--format=%(objectname)", "refs/remotes/*/"+repo.Branch)
-		require.Contains(h.t, tip+fetched, repo.AcknowledgedCommit, "the default branch has the name of another commit")
+		tips := []string{tip}
+		if h.Git("branch", "--show-current") == "" {
+			tips = append(tips, strings.Fields(h.Git("for-each-ref", "--format=%(objectname)", "refs/remotes/*/"+repo.Branch))...)
+		}
+		require.Contains(h.t, tips, repo.AcknowledgedCommit, "the default branch has the name of another commit")
 		if indexed[api.BranchPrefix+repo.Branch] == "" {
 			delete(atSource, api.BranchPrefix+repo.Branch)
 		}
@@ -600,6 +606,10 @@ func (h *history) checkListed(result gitpush.Result, isUpstream bool) {
 	if h.head() == listed[result.OriginRef] && !clone.IsMidway(h.t.Context()) && readable[""] != h.head() {
 		require.NotEqual(h.t, api.EvidenceOrigin, repo.Evidence, "readers lack a commit that both the clone and the project have")
 		require.Contains(h.t, result.Stale, "may be older")
+	}
+	isOnBranch := api.BranchPrefix+h.Git("branch", "--show-current") == result.OriginRef && h.head() != ""
+	if isOnBranch && !clone.IsMidway(h.t.Context()) && readable[""] != h.head() && !hasOnRef(h.upstream, result.OriginRef, h.head()) {
+		require.NotEmpty(h.t, result.Stale, "it is behind HEAD, and doesn't say so")
 	}
 	if readable[""] == "" || h.isRefusing {
 		return

@@ -1,6 +1,7 @@
 package gitpush_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -58,6 +59,20 @@ func (h *history) checkReadable() {
 		}
 		require.True(h.t, hasOnRef(origin, name, commit), "readers have %v, which its origin lacks", ref)
 		h.oracle.byOrigin[ref] = true
+	}
+}
+
+// checkKept follows a push that went by the project. Readers must still have each commit that this had vouched for and still has, or a later one.
+func (h *history) checkKept(before commits, branch string) {
+	after, upstream := h.server.readable(), git.Repo{Dir: h.upstream.Path}
+	for name, commit := range before {
+		ref := cmp.Or(name, api.BranchPrefix+branch)
+		isHidden := name != "" && (after[""] == "" || name == api.BranchPrefix+h.repo().Branch)
+		if isHidden || h.oracle.vouched[commit] || !hasOnRef(h.upstream, ref, commit) {
+			continue
+		}
+		isKept := after[name] == commit || upstream.IsAncestor(h.t.Context(), commit, after[name])
+		require.True(h.t, isKept, "readers have lost %s of %q, which the project still has, for %q", commit, name, after[name])
 	}
 }
 
