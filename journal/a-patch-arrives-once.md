@@ -69,5 +69,6 @@ A fresh import of each gave that watch 229 and 311 events, where b65a846a gave 3
 
 - A replica that replays the log may lose the arrival of a patch of format 7 that a later push has changed.
 - A feed has the newest 50 events by the epochs of an import's parts.
+- `TestPatchesAndEventsAreGits -patch-seed 3080 -patch-seeds 1` fails, alone of seeds 3000 to 3099. A pull moves a merge with a conflict off the mainline, and the new merge's equal patch is reported again. The cause isn't known.
 - After a restore, a push that was lost and is sent again gives its events new ids.
 - Only a whole clone can tell that a pusher has lied about a parent.
