@@ -38,6 +38,8 @@ Dead rows count as the use of the reserve's second rows. Otherwise the first ref
 The seeded test failed in 3 of its first 114 seeds. One was [a deadlock of a save](bugs/a-deletion-on-full-disks-stopped-a-shard.md). In two, a small owner found no room. By reading, a new replica's own share of the reserve, and runs that were still in memory, had counted nowhere.
 Our mending of that counted an index for all text that had none. Tiny shards never get one, so disks that were half full refused pushes and replicas.
 
+A later seed lost the roomier twin's machine while the other disk had only its reserve, and all pushes were refused until its return. That is the design, so the test now allows that one state.
+
 Our first price for the admin's pushes added 128 bytes for each row, which their size already had. It refused a second push of 100,000 files on disks that were a tenth full.
 
 ## What a push token may learn

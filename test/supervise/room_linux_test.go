@@ -105,7 +105,13 @@ func isReplicated(s api.Status) bool {
 	return s.Shards.Replicated == s.Shards.Total && s.Shards.WithoutRoom == 0 && !slices.ContainsFunc(s.Machines, func(m api.Machine) bool { return !m.IsWell() })
 }
 
-// pushCanary has a new owner push a few small files, which must be taken as soon as the reports have settled.
+// hasLostItsRoom reports whether a machine is down, and some shard's other disk has only its reserve left.
+func (c *cramped) hasLostItsRoom(ctx context.Context) bool {
+	room, err := c.Members(harness.Catalog)[0].Metric(ctx, "spur_catalog_disk_room_bytes")
+	return err == nil && room <= 0 && slices.ContainsFunc(c.Members(harness.Shard), func(m *harness.Member) bool { return !m.Running() })
+}
+
+// pushCanary has a new owner push a few small files, which must be taken as soon as the reports have settled, unless a lost machine had the last room.
 func (c *cramped) pushCanary() {
 	c.t.Helper()
 	push := contract.Push{Repo: fmt.Sprint("small", c.canaries, "/r"), Commit: "1", Full: true, Wait: true}
@@ -114,9 +120,13 @@ func (c *cramped) pushCanary() {
 	}
 	c.Await("a small owner's push to be taken", func(ctx context.Context) error {
 		_, err := c.admin.Push(ctx, push)
+		if err == nil {
+			c.canaries++
+		} else if contract.StatusOf(err) == http.StatusRequestEntityTooLarge && c.hasLostItsRoom(ctx) {
+			return nil
+		}
 		return err
 	})
-	c.canaries++
 	c.Await("every shard to answer", func(ctx context.Context) error {
 		found, err := c.admin.Export(ctx, "canary")
 		if err == nil && (found.Closing.Partial || len(found.Files) != c.canaries*canaryFiles) {
