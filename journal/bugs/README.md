@@ -8,6 +8,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A script's numbered pages mixed commits, or got 410 for an hour](numbered-pages-of-scripts.md)
 - [A failing part kept a removed person, or cost other organisations](failing-parts-cost-other-organisations.md)
 - [The rules on evidence had gaps](the-rules-on-evidence-had-gaps.md)
+- [A monorepo's queue got other owners' pushes refused](a-monorepos-queue-held-back-other-owners.md)
 - [etcd's folders were deleted when they were put back](etcd-folders-that-were-put-back-were-deleted.md)
 - [A deletion ignored its body, and deleted everything](a-deletion-ignored-its-body.md)
 - [A follower vouched for a backup that had lost its objects](a-follower-vouched-for-an-emptied-backup.md)

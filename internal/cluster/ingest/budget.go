@@ -62,7 +62,7 @@ type budget struct {
 	line                         *pool
 	awaitSearches                func(context.Context) error
 	starts                       *rate.Limiter
-	bulk                         *bulkLine
+	bulk, importers              *bulkLine
 	turns                        chan struct{}
 	ahead                        aheadFile
 	arriving, small, large, disk *pool
@@ -79,7 +79,7 @@ func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *bud
 		places: places{byToken: map[string]int{}, byOwner: map[[2]string]int{}},
 		line:   newPool(1), turns: make(chan struct{}, min(mostTurns, turnsPerCore*runtime.GOMAXPROCS(0))),
 		arriving: newPool(arrivingMemory), small: newPool(smallMemory), large: newPool(largeMemory), disk: newPool(spoolBytes),
-		bulk: newBulkLine(), guests: newPool(guestMemory), cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
+		bulk: newBulkLine(), importers: newBulkLine(), guests: newPool(guestMemory), cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
 	}
 }
 
@@ -167,7 +167,7 @@ func (b *budget) followRate(state *wire.GetRepoResponse) {
 	}
 	b.starts.SetLimit(rate.Limit(limit))
 	b.starts.SetBurst(int(limit))
-	b.bulk.follow(state, b.isFlooded())
+	b.bulkLineOf(state).follow(state, b.isFlooded())
 }
 
 // reserve waits, for as long as a push may, for more of a pool that other things of this kind are using.

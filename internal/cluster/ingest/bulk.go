@@ -37,13 +37,21 @@ func (b *bulkLine) follow(state *wire.GetRepoResponse, isFlooded bool) {
 		return
 	}
 	limit := *state.BulkRate
-	if isFlooded {
+	if isFlooded && state.OwnerHasMuch {
 		limit = min(limit, state.FloodRate)
 	}
 	// The time until the next start stays finite.
 	const nearlyZero = 1e-6
 	b.starts.SetLimit(rate.Limit(max(nearlyZero, limit)))
 	b.starts.SetBurst(max(1, int(limit)))
+}
+
+// bulkLineOf returns the line of a repository's pushes. Owners with much pending have their own, since their rate is lower.
+func (b *budget) bulkLineOf(state *wire.GetRepoResponse) *bulkLine {
+	if state.OwnerHasMuch {
+		return b.importers
+	}
+	return b.bulk
 }
 
 // isBulk is called once the start of the body has been read.
@@ -64,16 +72,17 @@ func (p *push) awaitBacklog(ctx context.Context) error {
 		return nil
 	}
 	budget := p.in.budget
+	bulk := budget.bulkLineOf(p.before)
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
 	defer time.AfterFunc(time.Millisecond, p.turn.end).Stop()
-	first := budget.bulk.line.claim(p.memory.party)
+	first := bulk.line.claim(p.memory.party)
 	defer first.end()
 	if !first.take(ctx, 1) {
 		return budget.places.refusal()
 	}
-	for asked := time.Now(); !budget.bulk.starts.Allow(); {
-		untilNext := time.Duration((1 - budget.bulk.starts.Tokens()) / float64(budget.bulk.starts.Limit()) * float64(time.Second))
+	for asked := time.Now(); !bulk.starts.Allow(); {
+		untilNext := time.Duration((1 - bulk.starts.Tokens()) / float64(bulk.starts.Limit()) * float64(time.Second))
 		if !wait.Sleep(ctx, min(max(untilNext, time.Millisecond), bulkPoll)) {
 			return budget.places.refusal()
 		}
@@ -83,6 +92,7 @@ func (p *push) awaitBacklog(ctx context.Context) error {
 		// This read tells only the rate. The push is still resolved against its first.
 		if state, err := p.in.getRepo(ctx, p.header.Repo); err == nil {
 			budget.followRate(state)
+			bulk.follow(state, budget.isFlooded()) // The owner may belong in the other line by now.
 		}
 		asked = time.Now()
 	}

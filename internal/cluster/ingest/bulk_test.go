@@ -33,7 +33,7 @@ func TestOnlyLittlePushesGoOnWhileTheBacklogIsFull(t *testing.T) {
 			send(fmt.Sprint("owner", i, "/r"), bulk("v", 20, 8000)...)
 		}
 		time.Sleep(10 * time.Second)
-		require.LessOrEqual(t, landed.Load(), int32(1))
+		require.LessOrEqual(t, landed.Load(), int32(2), "each line had one start left")
 
 		began := time.Now()
 		c.must(api.PushHeader{Repo: "person/r", Commit: "c", Full: true}, inline("a", "1"))
@@ -42,7 +42,7 @@ func TestOnlyLittlePushesGoOnWhileTheBacklogIsFull(t *testing.T) {
 		began = time.Now()
 		c.change(func() { c.bulkRate = new(float32(roomPerSecond)) })
 		pushes.Wait()
-		require.InEpsilon(t, 2*each/roomPerSecond, time.Since(began).Seconds(), 0.1)
+		require.InEpsilon(t, each/roomPerSecond, time.Since(began).Seconds(), 0.1)
 		c.requireAllGivenBack()
 	})
 }

@@ -49,7 +49,8 @@ const (
 //
 // Neither rate bounds the backlog by itself. Gateways never go below a floor, and a push that has waited long no longer
 // counts. So a third rate is for bulk: the pushes that aren't small, or whose owner has much pending. It has no floor, and
-// counts old pushes too, but for the large ones, which have a bound of their own.
+// counts old pushes too, but for the large ones, which have a bound of their own. For an owner with little pending, it leaves out
+// the pushes that follow others of their repositories. One monorepo's queue would otherwise keep everyone else's bulk out.
 //
 // Nothing here is stored. A catalog that starts has a rate within seconds.
 type flow struct {
@@ -65,7 +66,7 @@ type flow struct {
 type lagOfSecond struct{ second, totalUs, pushes uint64 }
 
 // Rates are how many pushes a second a gateway may begin.
-type Rates struct{ Usual, InFlood, Bulk float64 }
+type Rates struct{ Usual, InFlood, Bulk, BulkOfOthers float64 }
 
 // settledPush has the log's age as a push was settled, and flow.work just before.
 type settledPush struct{ ageUs, workBefore uint64 }
@@ -107,10 +108,14 @@ func (f *flow) rates(pending []*Pending, shards int, ageUs uint64) Rates {
 		return f.settled[first:]
 	}
 	f.settled = settledWithin(flowWindow)
-	var backlog, stuck, stuckPushes uint64
+	var backlog, stuck, stuckPushes, queued uint64
 	pushes, busyFor := len(f.settled), shortestSpan
 	for _, push := range pending {
-		if waited := since(push.AcceptedAgeUs); waited < stuckAfter {
+		waited := since(push.AcceptedAgeUs)
+		if push.Follows != 0 && (waited < stuckAfter || push.Push.Bytes < mostWork) {
+			queued += WorkOf(push)
+		}
+		if waited < stuckAfter {
 			backlog += WorkOf(push)
 			pushes++
 			busyFor = max(busyFor, waited)
@@ -128,9 +133,10 @@ func (f *flow) rates(pending []*Pending, shards int, ageUs uint64) Rates {
 	bound := speed*flowWindow.Seconds() + max(spareWork, wideSpare)
 	bulkWork := max(usualWork, float64(stuck)/float64(max(1, stuckPushes)))
 	return Rates{
-		Usual:   rateUnder(bound),
-		Bulk:    rateUnder(bound-float64(stuck)) * usualWork / bulkWork,
-		InFlood: rateUnder(max(spareWork, speed*shortWindow.Seconds()+wideSpare)),
+		Usual:        rateUnder(bound),
+		Bulk:         rateUnder(bound-float64(stuck)) * usualWork / bulkWork,
+		BulkOfOthers: rateUnder(bound-float64(stuck)+float64(queued)) * usualWork / bulkWork,
+		InFlood:      rateUnder(max(spareWork, speed*shortWindow.Seconds()+wideSpare)),
 	}
 }
 

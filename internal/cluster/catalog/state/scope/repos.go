@@ -40,6 +40,9 @@ func (v *Sources) addBacklog(name string, resp *wire.GetRepoResponse) {
 	}
 	own := v.backlogOf(v.Repos.IDOfOwnerOf(name))
 	resp.OwnerHasMuch = own.work > pushqueue.LittleWork
+	if !resp.OwnerHasMuch {
+		resp.BulkRate = new(float32(v.PushRates.BulkOfOthers))
+	}
 	if resp.PendingBytes > limits.LeastBacklogBytes {
 		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, own.bytes)
 	}
