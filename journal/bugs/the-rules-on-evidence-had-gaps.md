@@ -14,4 +14,6 @@
 | A job's next `--public` opened a repository whose origin had closed | Publishing forgot that it had | The flag is refused while the origin is closed | `TestAPublicCloneTurnsPrivateWhenItsOriginDoes` |
 | A clone that was trusted later kept a purged secret | Only the origin could withdraw it, and it was no longer asked | A trusted clone can | `TestATrustedCloneWithdrawsWhatItsOriginHadVouchedFor` |
 
+A second model then found more. A checkout of another branch also replaced a cleaned main, or a private branch, and now must contain it (`TestNoCheckoutOfAnotherBranchReplacesACleanedCommit`). A `HEAD` in the middle of a rebase vouched for a commit (`TestAHeadInTheMiddleOfARebaseVouchesForNothing`). A refused `--public` left the other readers behind, and now pushes first. A host that drops https was waited for four times in a push, and now once; no test counts that. The rest of its finds are among the known issues.
+
 **Cost.** The readers of a newly shared clone get nothing while it has unpushed commits, where they got the indexed one. Trust needs a push after it. A local tag that `--repo` has pushed on a commit of the origin's is withheld by the next plain push. A host that has no ids, or no web server, is asked at each check.

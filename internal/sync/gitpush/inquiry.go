@@ -28,8 +28,8 @@ type Inquiry struct {
 	Wait error
 	// followed is the whole name of the branch that they follow, or "" if the origin has none.
 	followed string
-	// head is the clone's own commit.
-	head string
+	// head is the clone's own commit, and ownBranch the whole name of its branch.
+	head, ownBranch string
 	// note is the ProjectNote of the origin, and isLate says that it is a late remote: see hasLateRemote.
 	note   string
 	isLate bool
@@ -80,7 +80,7 @@ func (q *Inquiry) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	q.head, q.isLate = head, q.origin.source.hasLateRemote(ctx, q.repo, q.note)
+	q.head, q.ownBranch, q.isLate = head, own.Ref, q.origin.source.hasLateRemote(ctx, q.repo, q.note)
 	if q.isLate && len(q.clone.RemoteSetting(ctx, "origin", "url")) == 0 {
 		return errWhichRemote // A project's first remote may be a contributor's private fork.
 	}
@@ -184,9 +184,10 @@ func (q *Inquiry) whyNotAfter(ctx context.Context, local git.Ref, indexed indexe
 	case wasOrigins:
 		return nil
 	}
-	// Readers who were given a branch that the origin never had get another only if that continues it.
-	leavesBranch := indexed.commit == q.repo.AcknowledgedCommit && local.Name == q.followed && q.followed != api.BranchPrefix+q.repo.Branch
-	if leavesBranch && indexed.Evidence != api.EvidenceNone && !commits.IsAncestor(ctx, indexed.commit, local.Commit) {
+	// A commit that the origin never had gives way to another branch's only if that continues it.
+	branch := api.BranchPrefix + q.repo.Branch
+	leavesBranch := indexed.commit == q.repo.AcknowledgedCommit && local.Name == q.followed && (q.followed != branch || q.ownBranch != branch)
+	if leavesBranch && !commits.IsAncestor(ctx, indexed.commit, local.Commit) {
 		return errEarlier
 	}
 	// The indexed commit may be one that takes a secret out. A clone that lacks it, or part of its history, can't show what came before it.
@@ -357,7 +358,7 @@ func (q *Inquiry) cloneHas(ctx context.Context, name string, indexed indexedComm
 	if !strings.HasPrefix(name, api.TagPrefix) && indexed.Evidence != api.EvidenceNone {
 		return indexed.commit == q.head || q.clone.HasOnABranch(ctx, indexed.commit)
 	}
-	return commitAt(ctx, q.clone, name) == indexed.commit
+	return commitAt(ctx, q.clone, name) == indexed.commit && (name != "HEAD" || !q.clone.IsMidway(ctx))
 }
 
 // findingOf returns what to tell the server of a commit that its voucher has or lacks. It is zero if the server knows that.

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -952,4 +953,56 @@ func TestATrustedCloneWithdrawsWhatItsOriginHadVouchedFor(t *testing.T) {
 	runScript(repo, "git reflog expire --expire=now --all; git gc --prune=now")
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 	require.Nil(t, s.Readable("o/r"))
+}
+
+func TestNoCheckoutOfAnotherBranchReplacesACleanedCommit(t *testing.T) {
+	for name, scene := range map[string]struct {
+		isNamed       bool
+		before, after string
+	}{
+		"a named main":     {true, "git rm a; c clean", "git fetch; git switch -c fix origin/main"},
+		"a private branch": {false, "git switch -c public; git rm a; c clean", "git switch main; git pull"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+			runScript(repo, scene.before)
+			pushByPath(t, s, repo)
+			if scene.isNamed {
+				push(t, s, "o/r", repo.Path)
+			}
+			s.Share("o/r")
+			upstream.Commit(files{"b": "a colleague's"})
+			runScript(repo, scene.after)
+			require.Contains(t, pushByPath(t, s, repo).Stale, "or lack it")
+			require.NotContains(t, s.Readable("o/r"), "a")
+		})
+	}
+}
+
+func TestAHeadInTheMiddleOfARebaseVouchesForNothing(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+	repo.Commit(files{"a": "cleaned"})
+	upstream.Commit(files{"a": "secret"})
+	runScript(repo, "git pull --rebase || true")
+	pushByPath(t, s, repo)
+	s.Share("o/r")
+	withholds(t, s, repo)
+}
+
+func TestATagThatWasNamedAtACleanedCommitNeverGoesBack(t *testing.T) {
+	knownbug.Expect(t, "a named tag goes back to its origin's earlier commit", "the origin's tag")
+	s, repo, _, _ := sharedClone(t)
+	runScript(repo, "git tag v1; git push origin v1; git rm a; c clean; git push; git tag -f v1")
+	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "", "*")}}
+	source, err := gitpush.Open(repo.Path)
+	require.NoError(t, err)
+	source.TakeOver = true
+	_, err = gitpush.Push(t.Context(), s.Client, source, w.options)
+	require.NoError(t, err)
+	repo.Git("fetch", "--force", "--tags")
+	_, err = w.try()
+	require.NoError(t, err)
+	require.NotContains(t, s.Readable("o/r:refs/tags/v1"), "a", "the origin's tag")
 }

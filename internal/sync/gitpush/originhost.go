@@ -29,8 +29,8 @@ type originHost struct {
 	// stored is the server's, or what that will be once the repository is published. now has what has been learnt since.
 	stored, now api.CloneOrigin
 	isPublic    bool
-	// isOpen says that a stranger has been shown the listing.
-	isOpen bool
+	// isOpen says that a stranger has been shown the listing, and hasNoWeb that the host isn't worth waiting for again.
+	isOpen, hasNoWeb bool
 	// idErr is the answer of checkID, once hasCheckedID is set.
 	hasCheckedID bool
 	idErr        error
@@ -68,7 +68,7 @@ func (h *originHost) webURL() (_ *url.URL, isSSH bool) {
 // askAsStranger follows a listing, whose failure it is given. For a public repository it leaves in the listing only what anyone
 // can fetch, unless the origin was closed already when that was published. If the origin has closed since, the repository turns private.
 func (h *originHost) askAsStranger(ctx context.Context, listErr error) error {
-	if !h.isPublic || h.now.Closed {
+	if !h.isPublic || h.now.Closed || h.hasNoWeb {
 		return listErr
 	}
 	q := h.inquiry
@@ -86,6 +86,7 @@ func (h *originHost) askAsStranger(ctx context.Context, listErr error) error {
 		// Many ssh hosts have no web server, so silence holds up only an origin that is known to have had one.
 		switch isSilent := err != nil && isSSH && !hasAnswered && ctx.Err() == nil; {
 		case isSilent && h.now.Unasked && !h.wasClosed():
+			h.hasNoWeb = true
 			return nil
 		case isSilent && q.repo.Evidence == api.EvidenceEarlier:
 			access = forge.Absent
@@ -120,8 +121,13 @@ func (h *originHost) wasClosed() bool {
 
 // errStaysClosed answers --public, which may be a job's standing flag, and so no one's decision.
 func errStaysClosed(name string) error {
-	return api.Errorf(api.CodeOtherSource, "If it should be public all the same, run 'spur repo set --public "+name+"'.", "%s is private, since %v", name, ErrTurnedPrivate)
+	hint := "If it should be public all the same, run 'spur repo set --public " + name + "'."
+	return staysClosedError{api.Errorf(api.CodeOtherSource, hint, "%s is private, since %v", name, ErrTurnedPrivate)}
 }
+
+type staysClosedError struct{ error }
+
+func (e staysClosedError) Unwrap() error { return e.error }
 
 // tryAccess counts an origin as closed if it hides the followed branch from strangers. Any other ref that it hides leaves the listing.
 func (h *originHost) tryAccess(ctx context.Context, address string, isListed bool) (forge.Access, error) {

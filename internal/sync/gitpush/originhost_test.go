@@ -83,8 +83,12 @@ func TestAPublicCloneTurnsPrivateWhenItsOriginDoes(t *testing.T) {
 
 	t.Log("A job's standing flag doesn't open it again, but the admin may.")
 	h.server.BeforePush = nil
+	h.server.Share("o/r")
+	h.upstream.Commit(files{"key": "removed"})
+	h.Git("pull")
 	_, err := h.try()
 	require.ErrorContains(t, err, "is private")
+	require.Equal(t, "removed", h.server.Readable("o/r")["key"])
 	require.False(t, h.server.Repo("o/r").Public)
 	h.server.Patch("o/r", api.RepoPatch{Public: new(true)})
 	for _, text := range []string{"2", "3"} {

@@ -112,8 +112,14 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		return Result{}, err
 	}
 	defer func() { source.inquiry.Close() }()
+	var refusal error
 	err = Patiently(ctx, func() (err error) {
 		result, err = p.push(ctx)
+		if _, staysClosed := errors.AsType[staysClosedError](err); staysClosed {
+			// The readers that it still has are kept in step all the same.
+			refusal, p.options.Public = err, nil
+			result, err = p.push(ctx)
+		}
 		return err
 	})
 	result.Withheld, result.cue, result.audience = withheld, p.cue, audienceOf(p.before)
@@ -123,7 +129,7 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 	case api.HasCode(err, api.CodeHasReaders) && p.before != nil:
 		p.reportWait(ctx, Result{Repo: p.before.Name, awaited: api.AwaitsNamedPush})
 	}
-	return result, err
+	return result, cmp.Or(err, refusal)
 }
 
 // reportWait has answers call the repository stale if the push had to wait, and ends an earlier wait if it didn't.
