@@ -8,6 +8,6 @@
 
 **What the first fix missed.** A model that tested it restarted the catalog. The new leader had no reports yet, which passed for the end of the indexing. Now a replica that hasn't reported is waited for.
 
-**Test.** `TestAReplicaThatHasNotReportedMayStillBeIndexing`, `TestVersion4AnswersUntilTheUpgradeIsFinished`, `TestSegmentsOfVersions2To4StillRead`, and `TestASoleReplicaAnswersWhileItIndexesAgain` with fed33ff0's binary.
+**Test.** `TestAReplicaThatHasNotReportedMayStillBeIndexing`, `TestVersion4AnswersUntilTheUpgradeIsFinished`, `TestSegmentsOfVersions2To4StillRead`, and `TestASoleReplicaAnswersAtOnceAfterAnUpgrade` with fed33ff0's binary.
 
 **Cost.** Such a query is prepared again for each old segment. What needs the new format begins later, also under `spur up`.
