@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -62,7 +61,8 @@ func (c *copying) revoke(ctx context.Context) error {
 		return c.changeTeam(ctx, team, api.TeamPatch{Remove: c.rights.leaving(team, c.teams[team])})
 	}
 	// No list shows sessions. So if the pass ends early, only this note tells the next one whose to delete.
-	notNoted := c.changeTeam(ctx, c.rights.absentTeam(), api.TeamPatch{Add: c.rights.leaving(api.RosterTeam, c.teams[api.RosterTeam])})
+	absent := append(c.rights.leaving(api.RosterTeam, c.teams[api.RosterTeam]), c.rights.hidden(c.teams[c.rights.Accounts()])...)
+	notNoted := c.changeTeam(ctx, c.rights.absentTeam(), api.TeamPatch{Add: sortedSet(absent)})
 	notRemoved := errors.Join(notNoted, forAll(c.rights.rosters(), leave), forAll(c.rights.groupTeams(c.teams), leave))
 	if errors.Is(notRemoved, errSuperseded) {
 		return errSuperseded
@@ -100,8 +100,10 @@ func (c *copying) readTeams(ctx context.Context) (err error) {
 		return err
 	}
 	// A share adds a newcomer to its own accounts before the roster. So this later reading has all whom another has put there.
-	others, err := c.readTeamsIf(ctx, func(team string) bool { return c.rights.IsOthers(team) && isOfKind(team, copied.AccountsGroup) })
-	c.rights.othersAccounts = sortedSet(slices.Concat(slices.Collect(maps.Values(others))...))
+	others, err := c.readTeamsIf(ctx, func(team string) bool {
+		return c.rights.IsOthers(team) && (isOfKind(team, copied.AccountsGroup) || isOfKind(team, copied.AbsentGroup))
+	})
+	c.rights.noteOthers(others)
 	return err
 }
 

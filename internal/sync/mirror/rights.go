@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/forge"
 )
@@ -27,7 +28,9 @@ type rights struct {
 	// sparedTeams keep their members, and stay among readers.
 	sparedTeams map[string]bool
 	// othersAccounts are sorted. They are those of the other shares, where no share knows all of the host's.
-	othersAccounts    []string
+	othersAccounts []string
+	// othersHidden are sorted too. Another share has had them, and may lack them only because a part fails.
+	othersHidden      []string
 	knowsOnlyGrantees bool
 	// sparedOwners begin the places, in lower case, of the repositories of organisations that are spared whole.
 	sparedOwners []string
@@ -68,6 +71,9 @@ func rightsOf(survey *forge.Survey, names naming, isLinked bool, failedBefore []
 		r.teams[team], r.sparedTeams[team] = accounts, r.doubt != nil && survey.AccountsAreGrantees
 	}
 	r.mayHideAccounts = (r.mayHideAccounts || survey.HasSilentOwner) && survey.AccountsAreGrantees
+	if r.mayHideAccounts && r.Share != "" {
+		r.sparedTeams[r.Accounts()] = true // That keeps other shares from deleting their tokens. See hidden.
+	}
 	if r.doubt != nil {
 		// A repository that is spared may have any of them.
 		for group, members := range survey.Groups {
@@ -232,13 +238,37 @@ func (r *rights) joining(team string, members []string) []string {
 	return without(r.teams[team], members)
 }
 
+// hidden returns those of a share's accounts that stay so although it hasn't found them. They must be noted as absent before its lease is renewed.
+func (r *rights) hidden(accounts []string) []string {
+	if r.doubt != nil || !r.sparedTeams[r.Accounts()] {
+		return nil
+	}
+	return without(accounts, r.teams[r.Accounts()])
+}
+
+// noteOthers takes the sorted members of the other shares' teams. An account that its share has noted as absent keeps its tokens, but no place on the roster.
+func (r *rights) noteOthers(teams map[string][]string) {
+	var found, all []string
+	for team, members := range teams {
+		if isOfKind(team, copied.AccountsGroup) {
+			absent := teams[strings.TrimSuffix(team, copied.AccountsGroup)+copied.AbsentGroup]
+			found, all = append(found, without(members, absent)...), append(all, members...)
+		}
+	}
+	r.othersAccounts = sortedSet(found)
+	r.othersHidden = without(sortedSet(all), r.othersAccounts)
+}
+
 // absences sorts out the users who have had a place or a token, and aren't among the accounts. A listing can skip
 // someone, so only those who were absent from the last one too have gone. Until then the roster keeps them out.
 func (r *rights) absences(known, absentBefore []string) (absent, gone []string) {
-	if r.sparedTeams[api.RosterTeam] || r.mayHideAccounts {
+	if r.sparedTeams[api.RosterTeam] {
 		return absentBefore, nil
 	}
-	gone = r.notAccounts(absentBefore)
+	if r.mayHideAccounts {
+		return without(absentBefore, r.teams[r.Accounts()]), nil
+	}
+	gone = without(r.notAccounts(absentBefore), r.othersHidden)
 	return without(r.notAccounts(sortedSet(known)), gone), gone
 }
 

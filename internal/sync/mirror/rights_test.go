@@ -9,7 +9,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 var listedAPI = api.Origin{Place: "git.example/acme/api", HostID: "7", Created: 100}
@@ -159,28 +158,20 @@ func TestAShareUndoesNoLaterChangeOfTheRoster(t *testing.T) {
 	require.Equal(t, []string{"host:4"}, r.leaving(api.RosterTeam, after), "and the third hired")
 }
 
-// hidingShare returns the rights of a share in whose survey the only repository of user 3 has failed again.
-func hidingShare() *rights {
-	survey := usualSurvey()
-	survey.AccountsAreGrantees, survey.Failed["repo/8"] = true, errDown
-	return rightsOf(survey, naming{"east"}, false, []string{"repo/8"}, placeOf)
-}
-
-// Another share would take them for found, and keep them on the roster.
-func TestAShareThatRenewsItsLeaseKeepsNoAccountThatItHasNotFound(t *testing.T) {
-	east := hidingShare()
-	require.NoError(t, east.doubt)
-	require.Equal(t, []string{"host:3"}, east.leaving(east.Accounts(), []string{"host:1", "host:3"}))
-}
-
-func TestNoShareDeletesTheTokensOfSomeoneWhomAnothersFailureHides(t *testing.T) {
-	knownbug.Expect(t, "a share deletes the tokens of someone whom another's failure hides", "their tokens are deleted")
-	east, accounts := hidingShare(), []string{"host:1", "host:3"}
+func TestSomeoneWhomASharesFailureHidesKeepsTheirTokensButNoPlace(t *testing.T) {
+	accounts, hidden := []string{"host:1", "host:3"}, []string{"host:3"}
 	survey := usualSurvey()
 	survey.AccountsAreGrantees = true
 	west := rightsOf(survey, naming{"west"}, false, nil, placeOf)
-	west.othersAccounts = without(accounts, east.leaving(east.Accounts(), accounts))
-	absent, _ := west.absences(accounts, nil)
-	_, gone := west.absences(accounts, absent)
-	require.Empty(t, gone, "their tokens are deleted")
+	survey.Failed["repo/8"] = errDown
+	east := rightsOf(survey, naming{"east"}, false, []string{"repo/8"}, placeOf)
+	require.Empty(t, east.leaving(east.Accounts(), accounts))
+
+	west.noteOthers(map[string][]string{east.Accounts(): accounts, east.absentTeam(): east.hidden(accounts)})
+	require.Equal(t, hidden, west.leaving(api.RosterTeam, accounts))
+	_, gone := west.absences(accounts, hidden)
+	require.Empty(t, gone)
+
+	absent, _ := east.absences(accounts, accounts)
+	require.Equal(t, hidden, absent, "whoever is found again is no longer absent")
 }
