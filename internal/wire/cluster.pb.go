@@ -146,11 +146,11 @@ func (SplitObstacle) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{1}
 }
 
-// How much work the query's groups and refs may take. A catalog of format 6 ignores it.
+// How much work the query's groups and refs may take.
 type BeginRequest_Effort int32
 
 const (
-	// Up to cost.MostRefsWork, at once. Gateways of format 6 ask so.
+	// Up to cost.MostRefsWork, at once.
 	BeginRequest_FULL BeginRequest_Effort = 0
 	// Up to cost.BriefRefsWork. The refusal is then the same as past the full limit.
 	BeginRequest_BRIEF BeginRequest_Effort = 1
@@ -552,8 +552,6 @@ type BeginRequest struct {
 	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	// For a later page: the View's F at the first.
 	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
-	// For a later page: the first came before the cluster's present format, so the query has the meaning of edition.Previous.
-	PreviousEdition bool `protobuf:"varint,680,opt,name=previous_edition,json=previousEdition,proto3" json:"previous_edition,omitempty"`
 	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
 	BeforeRefilings bool `protobuf:"varint,232,opt,name=before_refilings,json=beforeRefilings,proto3" json:"before_refilings,omitempty"`
 	// With that: only the refilings that delete count.
@@ -667,13 +665,6 @@ func (x *BeginRequest) GetFirstPageEpoch() uint64 {
 		return x.FirstPageEpoch
 	}
 	return 0
-}
-
-func (x *BeginRequest) GetPreviousEdition() bool {
-	if x != nil {
-		return x.PreviousEdition
-	}
-	return false
 }
 
 func (x *BeginRequest) GetBeforeRefilings() bool {
@@ -1632,9 +1623,7 @@ type GetRepoResponse struct {
 	StoreMarker *StoreMarker       `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	// If pending_bytes is large: the part of it that isn't of the name's owner.
 	OthersPendingBytes uint64 `protobuf:"varint,560,opt,name=others_pending_bytes,json=othersPendingBytes,proto3" json:"others_pending_bytes,omitempty"`
-	// Always set, and no longer read. Without it, a gateway of format 6 would leave out Commit.size_bound.
-	KeepsSizeBounds bool `protobuf:"varint,561,opt,name=keeps_size_bounds,json=keepsSizeBounds,proto3" json:"keeps_size_bounds,omitempty"`
-	// The cluster's format. A catalog of format 6 leaves it out.
+	// The cluster's format.
 	Format uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	// A sharding.Spread, as of head.
 	Spread []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
@@ -1833,13 +1822,6 @@ func (x *GetRepoResponse) GetOthersPendingBytes() uint64 {
 		return x.OthersPendingBytes
 	}
 	return 0
-}
-
-func (x *GetRepoResponse) GetKeepsSizeBounds() bool {
-	if x != nil {
-		return x.KeepsSizeBounds
-	}
-	return false
 }
 
 func (x *GetRepoResponse) GetFormat() uint32 {
@@ -2043,7 +2025,7 @@ type ListReadableRequest struct {
 	NamesAt uint64 `protobuf:"varint,5,opt,name=names_at,json=namesAt,proto3" json:"names_at,omitempty"`
 	// Only names that begin with it, in any case, are listed.
 	Prefix string `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Names that don't end with it, in any case, are left out of the page, but count toward its limit. A catalog of format 6 ignores it.
+	// Names that don't end with it, in any case, are left out of the page, but count toward its limit.
 	Suffix string `protobuf:"bytes,7,opt,name=suffix,proto3" json:"suffix,omitempty"`
 	// With BRIEF, a caller who has too many reader lists gets too_broad.
 	Effort        BeginRequest_Effort `protobuf:"varint,8,opt,name=effort,proto3,enum=spur.BeginRequest_Effort" json:"effort,omitempty"`
@@ -4758,8 +4740,6 @@ type ReplicaReport struct {
 	Unreadable []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Content that an earlier release indexed, and that has yet to be indexed again.
 	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
-	// It answers from that content meanwhile, as long as the upgrade isn't finished.
-	AnswersOutdated bool `protobuf:"varint,541,opt,name=answers_outdated,json=answersOutdated,proto3" json:"answers_outdated,omitempty"`
 	// Of the entries up to applied, the first with a deferred change of access that it has yet to prepare, or zero.
 	Unprepared uint64 `protobuf:"varint,45,opt,name=unprepared,proto3" json:"unprepared,omitempty"`
 	// The part of content_bytes that is still in memory, and the free disk that its largest merge needs.
@@ -4887,13 +4867,6 @@ func (x *ReplicaReport) GetOutdatedBytes() uint64 {
 		return x.OutdatedBytes
 	}
 	return 0
-}
-
-func (x *ReplicaReport) GetAnswersOutdated() bool {
-	if x != nil {
-		return x.AnswersOutdated
-	}
-	return false
 }
 
 func (x *ReplicaReport) GetUnprepared() uint64 {
@@ -6119,7 +6092,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x86\x06\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xe2\x05\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -6132,7 +6105,6 @@ const file_cluster_proto_rawDesc = "" +
 	"\brepo_ids\x18\xd4\x02 \x03(\v2\x1f.spur.BeginRequest.RepoIdsEntryR\arepoIds\x12\x1c\n" +
 	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12*\n" +
-	"\x10previous_edition\x18\xa8\x05 \x01(\bR\x0fpreviousEdition\x12*\n" +
 	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12&\n" +
 	"\x0eonly_deletions\x18\xb5\x04 \x01(\bR\ronlyDeletions\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
@@ -6145,7 +6117,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Effort\x12\b\n" +
 	"\x04FULL\x10\x00\x12\t\n" +
 	"\x05BRIEF\x10\x01\x12\b\n" +
-	"\x04LONG\x10\x02\"R\n" +
+	"\x04LONG\x10\x02J\x06\b\xa8\x05\x10\xa9\x05\"R\n" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -6237,7 +6209,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
 	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\x12$\n" +
-	"\rwith_arrivals\x18\xdc\x06 \x01(\bR\fwithArrivals\"\xc0\b\n" +
+	"\rwith_arrivals\x18\xdc\x06 \x01(\bR\fwithArrivals\"\x9b\b\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -6266,8 +6238,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rall_ref_files\x184 \x01(\x04R\vallRefFiles\x12+\n" +
 	"\x04refs\x185 \x01(\v2\x17.spur.ListReposResponseR\x04refs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x121\n" +
-	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytes\x12+\n" +
-	"\x11keeps_size_bounds\x18\xb1\x04 \x01(\bR\x0fkeepsSizeBounds\x12\x16\n" +
+	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytes\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x17\n" +
 	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\x12@\n" +
 	"\barrivals\x18\xdc\x06 \x03(\v2#.spur.GetRepoResponse.ArrivalsEntryR\barrivals\x1a;\n" +
@@ -6275,7 +6246,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_bulk_rateJ\x04\bP\x10Q\"}\n" +
+	"_bulk_rateJ\x04\bP\x10QJ\x06\b\xb1\x04\x10\xb2\x04\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
@@ -6527,7 +6498,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
 	"\v_free_bytesB\x12\n" +
-	"\x10_loopback_deviceJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\xd4\x06\n" +
+	"\x10_loopback_deviceJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\xb0\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -6543,8 +6514,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
-	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12*\n" +
-	"\x10answers_outdated\x18\x9d\x04 \x01(\bR\x0fanswersOutdated\x12\x1e\n" +
+	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12\x1e\n" +
 	"\n" +
 	"unprepared\x18- \x01(\x04R\n" +
 	"unprepared\x12(\n" +
@@ -6557,7 +6527,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rbytes_per_row\x18\xb5\x06 \x01(\rR\vbytesPerRow\x1aJ\n" +
 	"\vPushesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"4\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+J\x06\b\x9d\x04\x10\x9e\x04\"4\n" +
 	"\bRoomWait\x12\x12\n" +
 	"\x04work\x18\x01 \x01(\tR\x04work\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"~\n" +

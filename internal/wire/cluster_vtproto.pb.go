@@ -377,18 +377,6 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.PreviousEdition {
-		i--
-		if m.PreviousEdition {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2a
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.OnlyDeletions {
 		i--
 		if m.OnlyDeletions {
@@ -1488,18 +1476,6 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x29
 		i--
 		dAtA[i] = 0xc2
-	}
-	if m.KeepsSizeBounds {
-		i--
-		if m.KeepsSizeBounds {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x23
-		i--
-		dAtA[i] = 0x88
 	}
 	if m.OthersPendingBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OthersPendingBytes))
@@ -4680,18 +4656,6 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.AnswersOutdated {
-		i--
-		if m.AnswersOutdated {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.FailsSplitCheckpoint {
 		i--
 		if m.FailsSplitCheckpoint {
@@ -6089,9 +6053,6 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.OnlyDeletions {
 		n += 3
 	}
-	if m.PreviousEdition {
-		n += 3
-	}
 	if m.ForWatch {
 		n += 3
 	}
@@ -6542,9 +6503,6 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	}
 	if m.OthersPendingBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OthersPendingBytes))
-	}
-	if m.KeepsSizeBounds {
-		n += 3
 	}
 	l = len(m.Spread)
 	if l > 0 {
@@ -7697,9 +7655,6 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unprepared))
 	}
 	if m.FailsSplitCheckpoint {
-		n += 3
-	}
-	if m.AnswersOutdated {
 		n += 3
 	}
 	if m.UnwrittenBytes != 0 {
@@ -9280,26 +9235,6 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyDeletions = bool(v != 0)
-		case 680:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousEdition", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PreviousEdition = bool(v != 0)
 		case 860:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForWatch", wireType)
@@ -12378,26 +12313,6 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 561:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsSizeBounds", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsSizeBounds = bool(v != 0)
 		case 664:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Spread", wireType)
@@ -20020,26 +19935,6 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FailsSplitCheckpoint = bool(v != 0)
-		case 541:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnswersOutdated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AnswersOutdated = bool(v != 0)
 		case 664:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnwrittenBytes", wireType)
