@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/internal/sync/patches"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -39,16 +40,25 @@ func TestPatchesAndEventsAreGits(t *testing.T) {
 	for seed := *firstPatchSeed; seed < *firstPatchSeed+*patchSeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			p := newPatchTrial(t, cluster, seed)
-			for step := 1; step <= 8; step++ {
-				if step == 1 || p.random.IntN(3) == 0 {
-					p.addWatch(step)
-				}
-				p.Step()
-				p.push()
-				p.check(step)
-			}
+			newPatchTrial(t, cluster, seed).run()
 		})
+	}
+}
+
+func TestAMergeWithAConflictArrivesOnceThoughAPullMovesIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a watch repeats the event of a merge that a pull moves off the mainline", "+<<<<<<< HEAD")
+	newPatchTrial(t, harness.Up(t, "--shards=2", "--nodes=1", "--replicas=1"), 3080).run()
+}
+
+func (p *patchTrial) run() {
+	for step := 1; step <= 8; step++ {
+		if step == 1 || p.random.IntN(3) == 0 {
+			p.addWatch(step)
+		}
+		p.Step()
+		p.push()
+		p.check(step)
 	}
 }
 
