@@ -18,7 +18,20 @@ The fixes weren't timed apart, so nothing here says which of them costs what. No
 | The whole run's CPU | 384, 359, 358 s | 386, 382, 376 s |
 | Waiting for the host | 3, 4, 6 s | 19, 9, 12 s |
 
-**The import is a fifth slower** by the medians, and the ranges don't overlap. The bound on an import's backlog is the likeliest cause, but that wasn't tested.
-A search's median is about a tenth higher, and the whole run takes 6% more CPU. The host made the newer commit's runs wait longer, which may explain a part of that.
+The import seemed a fifth slower, and a search's median a tenth higher. We suspected the bound on an import's backlog, and had gateways ask for its rate ten times as often. Then 05391498 was timed in the same way:
 
-The fixes stay, since they end leaks, loss and outages. The import is the first thing to win back.
+| Every run | b65a846a | 05391498 |
+|---|---|---|
+| Searches alone, p50 | 3.5, 3.5, 3.7 ms | 3.4, 3.5, 3.6 ms |
+| Searches alone, p99 | 14.8, 10.8, 10.4 ms | 9.8, 10.3, 10.1 ms |
+| Searches beside pushes, p50 | 7.6, 8.7, 7.2 ms | 7.9, 7.0, 7.2 ms |
+| Searches beside pushes, p99 | 27, 34, 26 ms | 29, 24, 24 ms |
+| A push is acknowledged, p99 | 114, 151, 105 ms | 128, 108, 101 ms |
+| A push is searchable, p99 | 301, 310, 280 ms | 293, 274, 241 ms |
+| The import, in files a second | 58,000, 71,000, 71,000 | 56,000, 53,000, 71,000 |
+| The whole run's CPU | 385, 377, 374 s | 372, 370, 368 s |
+| Waiting for the host | 5, 19, 5 s | 11, 5, 2 s |
+
+**Searches and pushes show no cost here.** The newer commit waited longer for the host in the first set, which may be where its tenth came from.
+
+**The import's median is still a fifth lower,** though the ranges now overlap. It lasts only three seconds, so a longer one must settle that, and its cause.
