@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -61,6 +62,9 @@ func crowdedCatalog(t *testing.T, owners int) *history {
 	})
 	h.idleFor(time.Minute)
 	h.forgetThePast()
+	// Allocations are counted for the whole process, so the database must have no compaction left to do.
+	require.NoError(t, h.db.Flush())
+	require.NoError(t, h.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0xff}, true))
 	return h
 }
 
@@ -69,15 +73,15 @@ type work struct{ rows, allocations int }
 
 // workOf takes the least of several tries, since caches fill and the database has goroutines of its own.
 func workOf(do func() (rows int)) work {
-	var tries []work
+	least := work{math.MaxInt, math.MaxInt}
 	for range 5 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		rows := do()
 		runtime.ReadMemStats(&after)
-		tries = append(tries, work{rows, int(after.Mallocs - before.Mallocs)})
+		least = work{min(least.rows, rows), min(least.allocations, int(after.Mallocs-before.Mallocs))}
 	}
-	return slices.MinFunc(tries, func(a, b work) int { return a.allocations - b.allocations })
+	return least
 }
 
 func workOfEachKind(t *testing.T, h *history) map[string]work {
@@ -144,6 +148,9 @@ func workOfEachKind(t *testing.T, h *history) map[string]work {
 // Searches of history go through the first thousand that trail, so the smaller catalog has more.
 func TestNoRequestOrEntryTakesMoreWorkInACatalogTenTimesAsLarge(t *testing.T) {
 	tier.Integration(t)
+	if testing.Short() {
+		t.Skip("under the race detector, pools drop items at random and the database checks itself, so allocations say nothing")
+	}
 	small, large := workOfEachKind(t, crowdedCatalog(t, 1000)), workOfEachKind(t, crowdedCatalog(t, 10_000))
 	for _, name := range slices.Sorted(maps.Keys(small)) {
 		t.Log(name, small[name], large[name])
