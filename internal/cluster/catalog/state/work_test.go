@@ -126,7 +126,7 @@ func workOfEachKind(t *testing.T, h *history) map[string]work {
 		})
 	}
 	next := func() int { return int(h.Meta().Epoch) }
-	for name, write := range map[string]func(){
+	writes := map[string]func(){
 		"an empty entry":      func() { h.write(&wire.Batch{}) },
 		"a push":              func() { h.index(&wire.Commit{Id: fmt.Sprint(next())}, "o/r") },
 		"a push of a history": func() { h.index(&wire.Commit{Id: fmt.Sprint(next())}, "o/r"); h.publish(h.pushPatches("o/r")) },
@@ -135,10 +135,12 @@ func workOfEachKind(t *testing.T, h *history) map[string]work {
 		"a team":              func() { h.write(&wire.Batch{}, setTeam("t", fmt.Sprint("v", next()))) },
 		"a sync's report":     func() { h.write(&wire.Batch{}, reportSync(&wire.Sync{Name: "sync0"})) },
 		"a watch":             func() { h.write(&wire.Batch{}, addWatchOf("ann", 1e6+next())) },
-	} {
+	}
+	// An entry also does chores that earlier ones have left, so both catalogs get them in one order.
+	for _, name := range slices.Sorted(maps.Keys(writes)) {
 		works[name] = workOf(func() int {
 			before := h.rowsRead
-			write()
+			writes[name]()
 			return h.rowsRead - before
 		})
 	}
