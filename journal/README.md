@@ -260,6 +260,7 @@ Each tells of one run or review.
 | [the-large-corpus](the-large-corpus.md) | The import, the peak and five times its searches on real machines, with a large corpus |
 | [where-the-time-goes](where-the-time-goes.md) | The full width on real machines: the limit, each phase, what machines did, and why the last were last |
 | [a-thousand-machines](a-thousand-machines.md) | The full width on 459 machines of one core: the floor, each phase, and why a zone's return was slow |
+| [the-peak-since-b65a846a](the-peak-since-b65a846a.md) | Where a wide and a deep search spend their time on real machines, before and after this release's work on speed |
 | [the-slowest-part](the-slowest-part.md) | Traces of every call on real machines: slow pairs of twins, fifteen settings alone, and two regressions on one machine |
 | [cheaper-calls](cheaper-calls.md) | The floor of a call and its gap, a cut-off while the cores are full, what sets the stand-ins' tail, and what stands in the way of the wide targets |
 | [earlier-wide-runs](earlier-wide-runs.md) | Stand-ins, simulated machines, half the width and 5d20ddae: figures of earlier commits |

@@ -68,7 +68,7 @@ def metrics(path: Path) -> dict[str, float]:
     return {pair[0]: float(pair[1]) for pair in pairs if len(pair) == 2}
 
 
-def quantile(values: list[int], q: float) -> int:
+def quantile(values: list[float], q: float) -> float:
     return sorted(values)[math.ceil(q * len(values)) - 1]
 
 
@@ -179,12 +179,23 @@ def print_phase(name: str, begin: int, end: int, everyone: list[Host]) -> None:
           "Errors in its logs | Processor", [compare(host, members, begin, end) for host, members in last])
 
 
+def print_floors(hosts: list[Host]) -> None:
+    """A search waits for every gateway's range, so a round of the floor is the slowest of one round from each."""
+    rounds = collections.defaultdict(list)
+    for path in (path for host in hosts for path in host.folder.glob("*.floor")):
+        rounds[path.stem].append([float(wait) for wait in re.findall(r"^[\d.]+$", path.read_text(), re.MULTILINE)])
+    slowest = {name: [max(waits) for waits in zip(*of_gateways)] for name, of_gateways in sorted(rounds.items())}
+    if slowest:
+        table("The floor | Rounds | p50, ms | p99", [[name, len(waits), quantile(waits, 0.5), quantile(waits, 0.99)] for name, waits in slowest.items() if waits])
+
+
 def main(folder: str, *packed: str) -> None:
     Path(folder).mkdir(exist_ok=True)
     for name in packed:
         subprocess.run(["tar", "-C", folder, "-xf", name], check=True)
     hosts = [Host(path.parent) for path in sorted(Path(folder).glob("*/host"))]
     print(f"# Where the time went\n\n{len(hosts)} hosts had {sum(host.cores for host in hosts)} cores.")
+    print_floors(hosts)
     for name, (begin, end) in phases(hosts).items():
         print_phase(name, begin, end, hosts)
 
