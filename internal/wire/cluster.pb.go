@@ -557,9 +557,9 @@ type BeginRequest struct {
 	// With that: only the refilings that delete count.
 	OnlyDeletions bool `protobuf:"varint,565,opt,name=only_deletions,json=onlyDeletions,proto3" json:"only_deletions,omitempty"`
 	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
-	TakesProvisional bool `protobuf:"varint,300,opt,name=takes_provisional,json=takesProvisional,proto3" json:"takes_provisional,omitempty"`
+	TakesProvisional bool `protobuf:"varint,302,opt,name=takes_provisional,json=takesProvisional,proto3" json:"takes_provisional,omitempty"`
 	// Asks whether that answer, to the same search, holds.
-	Confirm *Provisional        `protobuf:"bytes,301,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm *Provisional        `protobuf:"bytes,303,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	Effort  BeginRequest_Effort `protobuf:"varint,940,opt,name=effort,proto3,enum=spur.BeginRequest_Effort" json:"effort,omitempty"`
 	// The query is a watch's. A repo: term whose name is free stands for the repository that was renamed from it.
 	ForWatch      bool `protobuf:"varint,860,opt,name=for_watch,json=forWatch,proto3" json:"for_watch,omitempty"`
@@ -715,8 +715,12 @@ type Provisional struct {
 	// Names its read of the witnesses, which began after the search did.
 	Read uint64 `protobuf:"fixed64,1,opt,name=read,proto3" json:"read,omitempty"`
 	// The newest entry that the answer includes.
-	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
-	HeadHash      uint64 `protobuf:"fixed64,3,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	Head     uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	HeadHash uint64 `protobuf:"fixed64,3,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	// The epoch that the answer takes to be visible.
+	Visible uint64 `protobuf:"varint,4,opt,name=visible,proto3" json:"visible,omitempty"`
+	// If only the entry after head makes it so: that entry's epoch.
+	Awaited       uint64 `protobuf:"varint,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +776,20 @@ func (x *Provisional) GetHeadHash() uint64 {
 	return 0
 }
 
+func (x *Provisional) GetVisible() uint64 {
+	if x != nil {
+		return x.Visible
+	}
+	return 0
+}
+
+func (x *Provisional) GetAwaited() uint64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
 type BeginResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -814,7 +832,7 @@ type BeginResponse struct {
 	// The cluster's format.
 	Format      uint32       `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	Provisional *Provisional `protobuf:"bytes,300,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// The answer that the request named holds, and no other field is set. Otherwise this one replaces it.
+	// The answer that the request named holds, and no other field is set. Otherwise this one replaces it, though it may ask the same of the shards.
 	Confirms bool `protobuf:"varint,301,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	// With type:diff: the first repositories in scope whose histories the caller may read, and which are withheld.
 	WithheldHistories []string `protobuf:"bytes,700,rep,name=withheld_histories,json=withheldHistories,proto3" json:"withheld_histories,omitempty"`
@@ -6092,7 +6110,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xe2\x05\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xf2\x05\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -6107,8 +6125,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12*\n" +
 	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12&\n" +
 	"\x0eonly_deletions\x18\xb5\x04 \x01(\bR\ronlyDeletions\x12,\n" +
-	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
-	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x122\n" +
+	"\x11takes_provisional\x18\xae\x02 \x01(\bR\x10takesProvisional\x12,\n" +
+	"\aconfirm\x18\xaf\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x122\n" +
 	"\x06effort\x18\xac\a \x01(\x0e2\x19.spur.BeginRequest.EffortR\x06effort\x12\x1c\n" +
 	"\tfor_watch\x18\xdc\x06 \x01(\bR\bforWatch\x1a:\n" +
 	"\fRepoIdsEntry\x12\x10\n" +
@@ -6117,11 +6135,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Effort\x12\b\n" +
 	"\x04FULL\x10\x00\x12\t\n" +
 	"\x05BRIEF\x10\x01\x12\b\n" +
-	"\x04LONG\x10\x02J\x06\b\xa8\x05\x10\xa9\x05\"R\n" +
+	"\x04LONG\x10\x02J\x06\b\xa8\x05\x10\xa9\x05J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"\x86\x01\n" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xa3\v\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\x12\x18\n" +
+	"\avisible\x18\x04 \x01(\x04R\avisible\x12\x18\n" +
+	"\aawaited\x18\x05 \x01(\x04R\aawaited\"\xa3\v\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +

@@ -425,7 +425,7 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 		i--
-		dAtA[i] = 0xea
+		dAtA[i] = 0xfa
 	}
 	if m.TakesProvisional {
 		i--
@@ -437,7 +437,7 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0xf0
 	}
 	if m.BeforeRefilings {
 		i--
@@ -544,6 +544,16 @@ func (m *Provisional) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Awaited != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Awaited))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Visible != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Visible))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.HeadHash != 0 {
 		i -= 8
@@ -6078,6 +6088,12 @@ func (m *Provisional) SizeVT() (n int) {
 	if m.HeadHash != 0 {
 		n += 9
 	}
+	if m.Visible != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Visible))
+	}
+	if m.Awaited != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Awaited))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9027,7 +9043,7 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BeforeRefilings = bool(v != 0)
-		case 300:
+		case 302:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TakesProvisional", wireType)
 			}
@@ -9047,7 +9063,7 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesProvisional = bool(v != 0)
-		case 301:
+		case 303:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confirm", wireType)
 			}
@@ -9364,6 +9380,44 @@ func (m *Provisional) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HeadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Visible", wireType)
+			}
+			m.Visible = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Visible |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			m.Awaited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Awaited |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
