@@ -22,29 +22,50 @@ var (
 // confirmation is a call that asks the catalog whether its provisional answer to Begin holds.
 //
 // A provisional answer may lack a change that was answered before the search came, such as the loss of a right. So only
-// the search's first round runs before the confirmation, and is held back until then. If the answer is replaced,
-// that round is dropped unseen: it isn't charged, and it decides no refusal, gap or hit.
+// the search's first round runs before the confirmation, and is held back until then. The catalog may give a later answer
+// in its place. If that would have made the very same round, the round is kept. Otherwise it is dropped unseen: it isn't
+// charged, and it decides no refusal, gap or hit.
 type confirmation struct {
 	// done is closed once the others are set.
 	done chan struct{}
 	resp *wire.BeginResponse
 	err  error
+	// keepsRound says that the first round is the one that a current answer makes.
+	keepsRound bool
 }
 
 // errUnconfirmed takes a search from its first round back to gatherConfirmed.
 var errUnconfirmed = errors.New("the search's snapshot wasn't confirmed")
 
-func (s *Searcher) beginConfirming(d *driver, first *wire.BeginRequest, given *wire.Provisional) *confirmation {
+func (s *Searcher) beginConfirming(d *driver, first *wire.BeginRequest, given *wire.BeginResponse) *confirmation {
 	req := proto.CloneOf(first)
-	req.TakesProvisional, req.Confirm = false, given
+	req.TakesProvisional, req.Confirm = false, given.Provisional
 	ctx, cancel := catalogContext(d.ctx, &d.deadline)
 	c := &confirmation{done: make(chan struct{})}
 	go func() {
 		defer cancel()
 		defer close(c.done)
 		c.resp, c.err = s.Catalog.Begin(ctx, req)
+		if c.err != nil {
+			return
+		}
+		if c.resp.Confirms {
+			c.resp, c.keepsRound = given, true
+			return
+		}
+		c.resp.View.User = given.View.User
+		c.keepsRound = proto.Equal(basisOfRound(given), basisOfRound(c.resp))
 	}()
 	return c
+}
+
+// basisOfRound returns an answer without the fields that any entry may change, and that a search reads only once it has its hits.
+func basisOfRound(begin *wire.BeginResponse) *wire.BeginResponse {
+	basis := proto.CloneOf(begin)
+	basis.Provisional, basis.Head, basis.HeadHash, basis.LogTimeMs = nil, 0, 0, 0
+	basis.Leader, basis.FromLeader, basis.ListsChanges, basis.Changed = "", false, false, nil
+	basis.Lag, basis.Stale, basis.Named = nil, nil, nil
+	return basis
 }
 
 func (c *confirmation) await() (*wire.BeginResponse, error) {
@@ -57,8 +78,8 @@ func (j *job) holds() bool {
 	if j.confirmation == nil {
 		return true
 	}
-	resp, err := j.confirmation.await()
-	return err == nil && resp.Confirms
+	<-j.confirmation.done
+	return j.confirmation.keepsRound
 }
 
 // searchShards is Shards.Search, but finds nothing unless the job holds.
@@ -86,11 +107,12 @@ func (p *page) gatherConfirmed() error {
 	if p.confirmation == nil {
 		return outcome
 	}
+	begin, err := p.confirmation.await()
 	if p.holds() {
 		heldBegins.Inc()
+		p.begin = begin
 		return outcome
 	}
-	begin, err := p.confirmation.await()
 	p.charged += refsWork(begin, err) - refsWork(p.begin, nil)
 	if err != nil {
 		return err

@@ -135,7 +135,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	d.catalogDelay = max(0, begun.took-refsWork(begun.BeginResponse, nil))
 	j := s.newJob(d, req.Credentials, q, begun.BeginResponse)
 	if begun.Provisional != nil {
-		j.confirmation = s.beginConfirming(d, req, begun.Provisional)
+		j.confirmation = s.beginConfirming(d, req, begun.BeginResponse)
 	}
 	return j, nil
 }
