@@ -128,7 +128,9 @@ func TestALostHostThatComesBackWithItsOldEtcdStartsNothingUntilItHasGathered(t *
 	recoverOn(1, "--lost", s.hosts[2])
 
 	s.spawn(s.hosts...)
-	s.awaitLogOf(s.hosts[0], "etcd-"+s.hosts[0], "members have lost their disks")
+	// Of the two empty members only the first by name says so, since an override on both would outvote the third.
+	first := min(s.hosts[0], s.hosts[1])
+	s.awaitLogOf(first, "etcd-"+first, "members have lost their disks")
 	s.crash()
 	recoverOn(2, "--gather")
 	recoverOn(1)
