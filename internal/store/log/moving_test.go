@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -153,6 +154,16 @@ func TestAMoveMayEndAtAnyCall(t *testing.T) {
 	}
 }
 
+// untilCertain repeats a write that was so slow as to be sent twice, since its outcome is then in doubt.
+func untilCertain(write func() error) error {
+	for {
+		err := write()
+		if err == nil || !strings.Contains(err.Error(), "can't tell whether") {
+			return err
+		}
+	}
+}
+
 func TestNothingIsAppendedToACopyOrAfterTheSeal(t *testing.T) {
 	t.Parallel()
 	from, to := newPlace(t), newPlace(t)
@@ -160,10 +171,12 @@ func TestNothingIsAppendedToACopyOrAfterTheSeal(t *testing.T) {
 	requireRefuses := func(l log.Log, want error) {
 		t.Helper()
 		for _, after := range []log.Position{{}, entries[2].Position} {
-			_, err := l.Append(t.Context(), after, []byte("a fork"), nil)
-			require.ErrorIs(t, err, want)
+			require.ErrorIs(t, untilCertain(func() error {
+				_, err := l.Append(t.Context(), after, []byte("a fork"), nil)
+				return err
+			}), want)
 		}
-		require.ErrorIs(t, l.Start(t.Context(), log.Position{Epoch: 9}.Next(nil), nil), want)
+		require.ErrorIs(t, untilCertain(func() error { return l.Start(t.Context(), log.Position{Epoch: 9}.Next(nil), nil) }), want)
 	}
 	require.True(t, moveUntil(t, from, to, puts("/spur/head/sealed")))
 	requireRefuses(to.client(), log.ErrConflict)
