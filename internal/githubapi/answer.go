@@ -64,7 +64,8 @@ func (p *page) addLocation(at *api.Location) {
 	if p.first <= p.seen && p.seen < p.end {
 		p.hits = append(p.hits, hit{Location: *at})
 	}
-	if p.seen++; p.seen == p.first {
+	p.seen++
+	if p.seen == p.first {
 		p.digestOfEarlier = p.digest.Sum64()
 	}
 }

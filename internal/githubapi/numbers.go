@@ -43,29 +43,32 @@ func (r request) hasCheckedNext() bool {
 	return r.isGh && r.page+1 < checkedPages && r.first()+r.perPage <= maxSkipped
 }
 
+// snapshotsAfter returns where to look for a page, in order, given the snapshot of an earlier one. "" is the newest.
+func (r request) snapshotsAfter(earlier string) []string {
+	switch {
+	case r.page == 1 || earlier == "":
+		return []string{""}
+	case r.check == 0:
+		return []string{earlier}
+	}
+	return []string{"", earlier} // An earlier run of the search may have left it.
+}
+
 // findNumbered is findPage, and keeps a page that is asked for by its number to the commits of those before it.
 func (s *Server) findNumbered(ctx context.Context, req request, caller string) (*page, error) {
 	if req.isLinked() {
 		return s.findPage(ctx, req)
 	}
 	key := walk{caller, req.query, req.check}
-	snapshots := []string{""}
 	earlier := s.walks.of(key)
-	switch {
-	case req.page == 1 || earlier.snapshot == "":
-	case req.check == 0:
-		snapshots = []string{earlier.snapshot}
-	default:
-		snapshots = append(snapshots, earlier.snapshot) // An earlier run of the search may have left it, so the newest goes first.
-	}
-	for _, snapshot := range snapshots {
+	for _, snapshot := range req.snapshotsAfter(earlier.snapshot) {
 		pinned := req
 		pinned.snapshot = snapshot
 		found, err := s.findPage(ctx, pinned)
+		if api.HasCode(err, api.CodeSnapshotExpired) && !earlier.hasFirstPage {
+			s.walks.forget(key) // The next run's first page may go to another gateway again.
+		}
 		if err != nil {
-			if api.HasCode(err, api.CodeSnapshotExpired) && !earlier.hasFirstPage {
-				s.walks.remember(key, remembered{}, 0) // The next run's first page may go to another gateway again.
-			}
 			return nil, err
 		}
 		if req.check != 0 && req.check != checkOf(found.digestOfEarlier) {
@@ -115,3 +118,5 @@ func (w walks) remember(key walk, page remembered, age time.Duration) {
 	page.until = time.Now().Add(age)
 	w.snapshots.Add(key, page, len(key.caller)+len(key.query)+len(page.snapshot))
 }
+
+func (w walks) forget(key walk) { w.snapshots.Take(key) }

@@ -60,13 +60,20 @@ func translate(typed string, isGh bool) (string, error) {
 		tr.terms, end = append(tr.terms, next), t.End
 	}
 	for i, t := range tr.terms {
-		rest := slices.DeleteFunc(slices.Clone(tr.terms[i:]), func(t term) bool { return t.text == "" })
-		isAlone := isAt(tr.terms, i-1, query.TokenOpen) && isAt(rest, 0, query.TokenClose)
-		if t.text == "" && (isAlone || isAt(tr.terms, i-1, query.TokenAnd, query.TokenOr) || isAt(tr.terms, i+1, query.TokenAnd, query.TokenOr)) {
+		if t.text == "" && isOperand(tr.terms, i) {
 			return "", api.Errorf(api.CodeInvalidQuery, "Put it at the end, with no operator.", "%s: is for the whole query", t.Qualifier)
 		}
 	}
 	return tr.write(), nil
+}
+
+// isOperand reports whether dropping a term would leave an operator without its side, or a group empty.
+func isOperand(terms []term, i int) bool {
+	if isAt(terms, i-1, query.TokenAnd, query.TokenOr) || isAt(terms, i+1, query.TokenAnd, query.TokenOr) {
+		return true
+	}
+	rest := terms[i:]
+	return isAt(terms, i-1, query.TokenOpen) && isAt(rest, slices.IndexFunc(rest, func(t term) bool { return t.text != "" }), query.TokenClose)
 }
 
 // joinNot makes NOT and a filter one term, as if that had a minus, so that both forms mean the same.

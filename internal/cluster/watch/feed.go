@@ -65,7 +65,8 @@ func (f Feed) dated(created time.Time) (events []datedEvent) {
 	slices.SortStableFunc(events, func(a, b datedEvent) int { return a.updated.Compare(b.updated) })
 	last := created
 	for i := range events {
-		if last = last.Add(time.Millisecond); events[i].updated.After(last) {
+		last = last.Add(time.Millisecond)
+		if events[i].updated.After(last) {
 			last = events[i].updated
 		}
 		events[i].updated = last

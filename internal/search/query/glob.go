@@ -65,7 +65,8 @@ func writeOut(glob string, mustSplit func(string) bool, room *int) (choices []st
 		}
 		for choice := range firstChoices(waiting[0]) {
 			waiting = append(waiting, choice)
-			if *room -= len(choice); *room < 0 || len(choices)+len(waiting)-1 > maxGlobChoices {
+			*room -= len(choice)
+			if *room < 0 || len(choices)+len(waiting)-1 > maxGlobChoices {
 				return nil, fmt.Errorf("the glob has more than %d choices, or is too long with them written out", maxGlobChoices)
 			}
 		}
