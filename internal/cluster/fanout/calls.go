@@ -55,7 +55,7 @@ func (c *call) needed() bool {
 }
 
 // peerServesNobody reports whether the peer has answered none of this gateway's requests since the call began.
-func (c *call) peerServesNobody() bool { return c.peer.read().served == c.hadServed }
+func (c *call) peerServesNobody() bool { return c.peer.served.Load() == c.hadServed }
 
 // inbox takes a request's calls as they end, from the goroutines that read their links.
 type inbox struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,21 +20,20 @@ func (s *scatterer[Resp]) mayDetour() bool { return s.waits != briefly }
 
 // chooseWay returns a detour if one has been found, or if there is no link and one may yet be found. Such a peer comes after those that can be asked directly.
 func (s *scatterer[Resp]) chooseWay(c *call) mux.Caller {
-	h := c.peer.read()
-	if s.mayDetour() && (c.peer.via(h) != nil || c.peer.caller.IsCutOff() && !s.ways.othersAgree(c.peer, h)) {
-		return &detour{ways: s.ways, to: c.peer}
+	if s.mayDetour() && c.peer.judge(s.terms).ruling == detour {
+		return &detourCaller{ways: s.ways, to: c.peer}
 	}
 	return c.peer.caller
 }
 
 // reroute has an inquiry made about the lost peer of a call that no twin can stand in for. If a way is found that the
 // call didn't take, it returns the call's groups, with that peer as the next to ask.
-func (s *scatterer[Resp]) reroute(c *call, h health) []*group {
-	if !s.mayDetour() || !c.peer.isLost(h) || !slices.ContainsFunc(c.groups, (*group).isStranded) {
+func (s *scatterer[Resp]) reroute(c *call, j judgement) []*group {
+	if !s.mayDetour() || !j.state.isLost() || !slices.ContainsFunc(c.groups, (*group).isStranded) {
 		return nil
 	}
-	s.ways.inquire(c.peer, h)
-	if c.rerouted || c.isDetour() || c.peer.via(h) == nil {
+	s.ways.inquire(c.peer)
+	if c.rerouted || c.isDetour() || j.via == nil {
 		return nil
 	}
 	c.rerouted = true
@@ -45,20 +45,17 @@ func (s *scatterer[Resp]) reroute(c *call, h health) []*group {
 
 // isStranded reports whether some shards are unanswered, and no replica is likely to answer for them directly.
 func (g *group) isStranded() bool {
-	mayAnswer := func(peer *Peer) bool {
-		h := peer.read()
-		return peer.stateFor(g.shards, h, clock()) < cutOff && !peer.isLost(h) && !slices.Contains(g.declined, peer)
-	}
+	mayAnswer := func(peer *Peer) bool { return peer.stateFor(g.shards) < ignoring && !slices.Contains(g.declined, peer) }
 	return len(g.shards) > 0 && !slices.ContainsFunc(g.route.Peers, mayAnswer)
 }
 
 func (c *call) isDetour() bool {
-	_, isDetour := c.way.(*detour)
+	_, isDetour := c.way.(*detourCaller)
 	return isDetour
 }
 
-// detour is the mux.Caller of one call to a lost peer. It goes by the way that an inquiry has found, or else by this gateway's own.
-type detour struct {
+// detourCaller is the mux.Caller of one call to a lost peer. It goes by the way that an inquiry has found, or else by this gateway's own.
+type detourCaller struct {
 	ways *ways
 	to   *Peer
 
@@ -67,7 +64,7 @@ type detour struct {
 	cancel context.CancelFunc
 }
 
-func (d *detour) Start(call *mux.Call) {
+func (d *detourCaller) Start(call *mux.Call) {
 	method, request := call.Method, make([]byte, call.Request.SizeVT())
 	if _, err := call.Request.MarshalToSizedBufferVT(request); err != nil {
 		call.Done(nil, err)
@@ -92,32 +89,31 @@ func (d *detour) Start(call *mux.Call) {
 	}()
 }
 
-func (d *detour) send(ctx context.Context, method string, request []byte) ([]byte, error) {
-	h := d.to.read()
-	if ended := d.ways.inquire(d.to, h); ended != nil && d.to.finding(h) == nil {
+func (d *detourCaller) send(ctx context.Context, method string, request []byte) ([]byte, error) {
+	if ended := d.ways.inquire(d.to); ended != nil {
 		select {
 		case <-ended:
 		case <-ctx.Done():
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}
-	found := d.to.finding(d.to.read())
-	if found == nil || found.via == nil {
+	via := d.to.judge(terms{}).via
+	if via == nil {
 		var answer encoded
 		err := mux.Invoke(ctx, d.to.caller, method, new(encoded(request)), &answer)
 		return answer, err
 	}
 	detouredCalls.Inc()
-	answer, err := d.to.callVia(ctx, found.via, method, request)
+	answer, err := d.to.callVia(ctx, via, method, request)
 	if errors.Is(err, errNotReached) || status.Code(err) == codes.Unavailable {
-		d.to.inquiries.last.CompareAndSwap(found, nil)
+		d.to.update(func(l *liveness, _ time.Duration) { l.failDetour(via) })
 		return nil, errDetourFailed
 	}
 	return answer, err
 }
 
 // end reports whether the call was still running.
-func (d *detour) end() bool {
+func (d *detourCaller) end() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	cancel := d.cancel
@@ -128,6 +124,6 @@ func (d *detour) end() bool {
 	return cancel != nil
 }
 
-func (d *detour) Abandon(*mux.Call) { d.end() }
+func (d *detourCaller) Abandon(*mux.Call) { d.end() }
 
-func (d *detour) IsCutOff() bool { return false }
+func (d *detourCaller) IsCutOff() bool { return false }

@@ -38,7 +38,7 @@ type Spread struct {
 	// that. Both are nil if Route needs no map.
 	mapped, mapOverdue chan struct{}
 	batcher            batcher
-	line               longestLine
+	surroundings       surroundings
 	ways               ways
 	// peers has those of the map. It is replaced, never changed.
 	peers atomic.Pointer[map[peerKey]*Peer]

@@ -35,7 +35,7 @@ func (s *scatterer[Resp]) learnLateness(took time.Duration) {
 
 // hedgeLate asks the twins of late peers, within the twins' budgets, and of those that seem gone in any case.
 func (s *scatterer[Resp]) hedgeLate() {
-	var late []*group
+	var again []*group
 	var usualQuiet time.Duration
 	if s.batcher != nil {
 		usualQuiet = s.batcher.usualQuiet()
@@ -43,34 +43,34 @@ func (s *scatterer[Resp]) hedgeLate() {
 	now := clock()
 	for c := range s.inFlight {
 		took := now - c.began
-		h := c.peer.read()
-		quiet := now - h.quietSince
+		j := c.peer.judge(s.terms)
+		quiet := now - c.peer.read().quietSince
 		if min(took, quiet) >= pingAfter {
 			c.peer.ping()
 		}
 		if !c.needed() {
 			continue
 		}
-		late = append(late, s.reroute(c, h)...)
+		again = append(again, s.reroute(c, j)...)
 		if c.hedged || c.rerouted {
 			continue
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := s.patience.seemsGone(h) || c.peer.caller.IsCutOff() || overdue && (stuck || c.spendHedge())
+		hedges := j.ruling != ask || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
-			late = append(late, c.groups...)
+			again = append(again, c.groups...)
 		}
 		if (hedges || overdue) && quiet >= max(took, usualQuiet) {
 			c.peer.ping() // Other requests then avoid it until its stall is over.
 		}
 	}
-	if len(late) == 0 {
+	if len(again) == 0 {
 		return
 	}
 	before := len(s.inFlight)
-	s.askAgain(late)
+	s.askAgain(again)
 	hedgedCalls.Add(float64(len(s.inFlight) - before))
 }
 
@@ -91,10 +91,10 @@ func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 		return s.lateAfter
 	}
 	lateAfter := s.lateAfter
-	if usual := min(c.peer.read().latency, twin.read().latency); usual > max(s.lateAfter, s.hedge) {
+	if usual := min(c.peer.usualLatency(), twin.usualLatency()); usual > max(s.lateAfter, s.hedge) {
 		lateAfter = longFactor * usual
 	}
-	return max(lateAfter, twin.machine.twinless.at(clock()))
+	return max(lateAfter, twin.twinless.at(clock()))
 }
 
 // spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.
@@ -104,5 +104,5 @@ func (c *call) spendHedge() bool {
 	if twin == nil {
 		return true
 	}
-	return twin.stateFor(c.shards, twin.read(), clock()) < cutOff && twin.hedges.Spend(savedHedges)
+	return twin.stateFor(c.shards) < cutOff && twin.hedges.Spend(savedHedges)
 }

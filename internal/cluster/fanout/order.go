@@ -31,7 +31,7 @@ func (r *Route) peers() []*Peer {
 }
 
 func (r *Route) seemsGone(p Patience) bool {
-	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return !p.seemsGone(peer.read()) })
+	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return peer.judge(terms{patience: p}).ruling < late })
 }
 
 // candidate is a replica, with all that decides its place in the order.
@@ -41,28 +41,21 @@ type candidate struct {
 	latency time.Duration
 	// leastKept is zero if the latency is its machine's, which stays known without these calls.
 	leastKept float64
-	// isInUse says that it is likely to answer, if only after a stall.
-	isInUse bool
 }
 
 // stateFor returns the state of the peer's replicas of some shards.
-func (p *Peer) stateFor(shards []uint32, h health, now time.Duration) state {
-	switch {
-	case h.state < behind && p.lag.hasAny(shards):
-		return behind
-	case h.state < cutOff && p.caller.IsCutOff():
-		return cutOff
+func (p *Peer) stateFor(shards []uint32) state {
+	if p.lag.hasAny(shards) {
+		return max(behind, p.state())
 	}
-	return h.stateAt(now)
+	return p.state()
 }
 
 // appendCandidates appends a group's replicas. It has those that are behind probed at a request's view, unless that is nil.
 func (g *group) appendCandidates(candidates []candidate, view *wire.View, now time.Duration) []candidate {
 	for _, peer := range g.route.Peers {
-		h := peer.read()
-		c := candidate{peer: peer, state: peer.stateFor(g.shards, h, now), latency: h.latency, leastKept: leastKept}
-		c.isInUse = c.state < cutOff && h.silence < silentHedge
-		if twinless := peer.machine.twinless.at(now); twinless > c.latency {
+		c := candidate{peer: peer, state: peer.stateFor(g.shards), latency: peer.usualLatency(), leastKept: leastKept}
+		if twinless := peer.twinless.at(now); twinless > c.latency {
 			c.latency, c.leastKept = twinless, 0
 		}
 		if c.state == behind && view != nil {

@@ -280,7 +280,7 @@ func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
 	if r == nil || len(r.gateways) < 2 || len(shards) < wideRoutes || !mayShare || !o.hasMap() {
 		return d, false
 	}
-	routes, patience := 0, o.line.patience()
+	routes, patience := 0, o.surroundings.patience()
 	for route, run := range o.runs(shards) {
 		routes++
 		to, bypassed := r.ownerOf(route, patience)
@@ -304,7 +304,7 @@ func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
 // OwnRange returns those of a wide search's shards that this gateway asks itself, less any that seem lost. Its batches go to their
 // processes anyway, so a round on them alone adds no packet. A gateway without a range has packets to spare, and may ask any.
 func (o *Owners) OwnRange(shards []uint32) []uint32 {
-	r, patience := o.roster.Load(), o.line.patience()
+	r, patience := o.roster.Load(), o.surroundings.patience()
 	if r == nil || !o.hasMap() {
 		return nil
 	}
@@ -353,7 +353,7 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			o.hearNoise(to, scans.Noise)
 			to.hop.set(hop)
 			to.twinless.set(microseconds(scans.TwinlessUs))
-			o.line.note(scans.Loads, microseconds(scans.TwinlessUs))
+			o.surroundings.noteLines(scans.Loads, microseconds(scans.TwinlessUs))
 			o.hearOpinion(to, scans.Bypassed)
 		}
 		return foundIn(scans), err

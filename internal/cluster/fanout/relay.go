@@ -159,7 +159,7 @@ func (r *relay[A]) call(ctx context.Context, p portion) reply[A] {
 func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hadServed := p.owner.read().served
+	hadServed := p.owner.served.Load()
 	replies := make(chan reply[A], 1)
 	go func() { replies <- r.call(ctx, p) }()
 	review := time.NewTimer(leastLatePart)
@@ -194,13 +194,13 @@ func untilReview(age, lateAfter time.Duration) time.Duration {
 // seemsLost reports whether an owner ignores a ping, or is stuck: it has delivered nothing, and no process has answered it.
 // One that only waits for a slow pair isn't. Whoever took its range would wait for that pair too, and ask all the others again.
 func (r *relay[A]) seemsLost(o *owner, hadServed int64) bool {
-	h, now := o.read(), clock()
-	if now-max(r.began, h.quietSince) >= o.pingDue(now) {
+	now := clock()
+	if now-max(r.began, o.read().quietSince) >= o.pingDue(now) {
 		o.ping()
 	}
-	isAtWork := h.served != hadServed || time.Duration(o.lastAnswer.Load()) > r.began
+	isAtWork := o.served.Load() != hadServed || time.Duration(o.lastAnswer.Load()) > r.began
 	stuck := now-r.began >= r.lastChance && !isAtWork && r.anyEnded.Load()
-	return stuck || r.plan.patience.isIgnored(h, silentHedge)
+	return stuck || o.judge(terms{patience: r.plan.patience}).ruling != ask
 }
 
 // complete asks directly for what an owner's reply lacks.

@@ -25,8 +25,8 @@ const (
 type Router struct {
 	Spread
 	dial func(address string) mux.Caller
-	// machines has those of the last map, by name.
-	machines map[string]*machine
+	// machines has the twinless latencies of the last map, by the names of their machines.
+	machines map[string]*recent
 	routes   atomic.Pointer[sharding.Table[*Route]]
 }
 
@@ -44,7 +44,7 @@ func newRouter(dial func(address string) mux.Caller) *Router {
 	r.mapped, r.mapOverdue = make(chan struct{}), make(chan struct{})
 	time.AfterFunc(firstMapWait, func() { close(r.mapOverdue) })
 	r.Hedge = nodeHedge
-	r.ways.dial, r.ways.line, r.ways.wasCutOff = dial, &r.line, func() bool { return false }
+	r.ways.dial, r.ways.surroundings, r.ways.wasCutOff = dial, &r.surroundings, func() bool { return false }
 	r.Route = func(shard uint32) *Route { return r.routes.Load().At(shard) }
 	return r
 }
@@ -58,21 +58,21 @@ func IsWide(m *wire.Map) bool { return len(m.Nodes) >= wideRoutes*int(max(1, m.C
 // Adopt routes each shard of a map to its replicas. Calls must not overlap.
 func (r *Router) Adopt(m *wire.Map) {
 	peers := make(map[peerKey]*Peer, len(m.Nodes))
-	returned, machines := map[peerKey]bool{}, map[string]*machine{}
+	returned, machines := map[peerKey]bool{}, map[string]*recent{}
 	for _, node := range m.Nodes {
 		key := keyOf(node)
-		peer := r.peerAt(key) // Its health is kept from one map to the next.
+		peer := r.peerAt(key) // Its liveness is kept from one map to the next.
 		if peer == nil {
 			peer = NewPeer(node.Name, node.Address, r.dial(node.Address))
-			peer.machine = cmp.Or(machines[node.Machine], r.machines[node.Machine], peer.machine)
+			peer.twinless = cmp.Or(machines[node.Machine], r.machines[node.Machine], peer.twinless)
 		}
 		if node.Machine != "" {
-			machines[node.Machine] = peer.machine
+			machines[node.Machine] = peer.twinless
 		}
-		returned[key] = peer.read().state == down && !node.Down
+		returned[key] = peer.state() == down && !node.Down
 		peers[key] = peer
 	}
-	Introduce(slices.Collect(maps.Values(peers)))
+	r.Introduce(slices.Collect(maps.Values(peers)), smallestZone(m.Nodes)) // Those that return still count as lost here.
 	replicas := topology.Replicas(m)
 	routes := sharding.NewTable[*Route](replicas.Span())
 	var distinct []*Route

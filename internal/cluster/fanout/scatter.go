@@ -127,8 +127,8 @@ type scatterer[Resp answer] struct {
 	askedAgain bool
 	// stuckFrom is the plan's lastChance.
 	stuckFrom time.Duration
-	// giveUpAfter is how long a peer may ignore a ping and still be waited for.
-	giveUpAfter time.Duration
+	// terms say when it stops waiting for a peer before its deadline.
+	terms terms
 }
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
@@ -137,7 +137,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	if !spread.awaitMap(ctx) {
 		return nil, Verdict{Late: shards}
 	}
-	p.patience = max(p.patience, spread.line.patience())
+	p.patience = max(p.patience, spread.surroundings.patience())
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
 	var batches *batcher
@@ -160,18 +160,18 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		g.isTwinless = isTwinless(candidates)
 	}
 	s := &scatterer[Resp]{
-		plan:        p,
-		question:    q,
-		ctx:         ctx,
-		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
-		lastAnswer:  &spread.lastAnswer,
-		ways:        &spread.ways,
-		batcher:     batches,
-		inFlight:    make(map[*call]struct{}, len(groups)),
-		fresh:       make([]uint32, 0, len(shards)),
-		parts:       make([]part[Resp], 0, len(groups)),
-		giveUpAfter: maxGiveUpAfter,
-		stuckFrom:   p.lastChance(ctx),
+		plan:       p,
+		question:   q,
+		ctx:        ctx,
+		inbox:      inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
+		lastAnswer: &spread.lastAnswer,
+		ways:       &spread.ways,
+		batcher:    batches,
+		inFlight:   make(map[*call]struct{}, len(groups)),
+		fresh:      make([]uint32, 0, len(shards)),
+		parts:      make([]part[Resp], 0, len(groups)),
+		terms:      terms{proof: maxGiveUpAfter, patience: p.patience, isAlone: len(spread.ways.others()) == 0},
+		stuckFrom:  p.lastChance(ctx),
 	}
 	s.reviewAt = clock() + wait + p.hedge
 	s.review = time.AfterFunc(wait+p.hedge, s.inbox.wake)
@@ -180,7 +180,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	waiting := ctx
 	if deadline, ok := ctx.Deadline(); ok {
 		left := time.Until(deadline)
-		s.giveUpAfter = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
+		s.terms.proof = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
 		if p.waits == briefly {
 			var cancel context.CancelFunc
 			waiting, cancel = context.WithTimeout(ctx, left-ownersWayBack)
@@ -274,7 +274,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		c := byPeer[peer]
 		if c == nil {
 			// It shares both lists, which are cut to their lengths so that nothing is appended in place.
-			calls = append(calls, call{peer: peer, groups: groups[i : i+1 : i+1], shards: slices.Clip(g.shards), began: began, hadServed: peer.read().served})
+			calls = append(calls, call{peer: peer, groups: groups[i : i+1 : i+1], shards: slices.Clip(g.shards), began: began, hadServed: peer.served.Load()})
 			c = &calls[len(calls)-1]
 			byPeer[peer] = c
 		} else {
@@ -286,7 +286,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		c := &calls[i]
 		c.peer.isTwinless.Store(c.isTwinless())
 		var held time.Duration
-		if gap := c.peer.machine.gap(began); gap > 0 && s.mayBatch && c.isTwinless() {
+		if gap := c.peer.twinlessGap(began); gap > 0 && s.mayBatch && c.isTwinless() {
 			held = gap - began%gap
 		}
 		if wait+held > 0 && !c.Insist {
@@ -327,7 +327,7 @@ func (s *scatterer[Resp]) abandon() {
 			c.peer.fail()
 		}
 		if c.hedged && s.brief {
-			c.peer.time(clock() - c.began)
+			c.peer.noteLatency(clock() - c.began)
 		}
 	}
 }
@@ -423,10 +423,10 @@ func (s *scatterer[Resp]) take(c *call, resp Resp) {
 	}
 	s.parts = append(s.parts, part[Resp]{resp: resp, fresh: fresh, peer: c.peer, took: c.took})
 	if s.brief {
-		c.peer.time(c.took)
+		c.peer.noteLatency(c.took)
 	}
 	if s.brief && c.isTwinless() {
-		c.peer.machine.twinless.blend(c.took, twinlessWindow)
+		c.peer.twinless.blend(c.took, twinlessWindow)
 	}
 	s.learnLateness(c.took)
 }

@@ -18,7 +18,7 @@ type Found struct {
 	Loads *wire.Loads
 	// Slowest is the call that took longest.
 	Slowest Wait
-	// twinless is the latency of the slowest machine, in a direct round. See machine.
+	// twinless is the latency of the slowest machine, in a direct round. See isTwinless.
 	twinless time.Duration
 }
 
@@ -151,7 +151,7 @@ func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, sh
 		found.addLate(s, verdict.Late)
 		found.twinless = s.twinlessLatency(shards)
 	}
-	s.line.note(found.Loads, found.twinless)
+	s.surroundings.noteLines(found.Loads, found.twinless)
 	return found, verdict
 }
 

@@ -32,7 +32,7 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 			continue
 		}
 		for _, peer := range route.Peers {
-			if peer.read().state != down {
+			if peer.state() != down {
 				wants[peer] = append(wants[peer], shard)
 			}
 		}

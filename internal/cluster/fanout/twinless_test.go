@@ -80,7 +80,7 @@ func TestCallsForATwinlessMachineThatIsBehindSharePackets(t *testing.T) {
 			noted := &departures{Caller: peer.caller}
 			peer.caller = noted
 			for range 1000 {
-				peer.machine.twinless.set(latency)
+				peer.twinless.set(latency)
 				require.Equal(t, all, search(t, spread).answered)
 				time.Sleep(time.Millisecond)
 			}

@@ -5,14 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// A peer is given up before the deadline once it has ignored a ping for a quarter of the request's time, within
-	// these bounds. A shorter silence may only be a busy machine or a slow network, and a longer one may outlast a ping.
-	minGiveUpAfter, maxGiveUpAfter = time.Second, pingTimeout / 2
-	// At the deadline, its shards are missing if it has ignored a ping for leastSilence, which fits a search of the default timeout.
-	leastSilence = 500 * time.Millisecond
-)
-
 // waits says how long a request waits for a peer that has fallen silent.
 type waits int
 
@@ -30,26 +22,13 @@ type Verdict struct {
 	Late []uint32
 }
 
-// givesUp reports whether a call has been hedged, has had its time, and is to a peer that ignores this gateway's ping.
-// The catalog's word only shortens that wait: it may be the catalog that is cut off.
+// givesUp reports whether a call has been hedged, has had its time, and is to a peer that is missing. An owner waits only for one that it can count on.
 func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	if s.waits == toDeadline || !c.hedged || now-c.began < s.hedge {
 		return false
 	}
-	h := c.peer.read()
-	switch {
-	case s.waits == briefly:
-		return s.patience.seemsGone(h)
-	case h.state == down:
-		return s.isGone(c.peer, h, minGiveUpAfter)
-	default:
-		return s.isGone(c.peer, h, s.giveUpAfter)
-	}
-}
-
-// isGone reports whether a peer has ignored this gateway's ping for some time, and nobody else reaches it either.
-func (s *scatterer[Resp]) isGone(peer *Peer, h health, silentFor time.Duration) bool {
-	return s.patience.isIgnored(h, silentFor) && s.ways.othersAgree(peer, h)
+	ruling := c.peer.judge(s.terms).ruling
+	return ruling == missing || s.waits == briefly && ruling != ask
 }
 
 // worthAsking leaves out the groups of a wide cluster that would be given up at once. Their calls would only wait
@@ -67,25 +46,24 @@ func (s *scatterer[Resp]) worthAsking(groups []*group) []*group {
 		g.declined = g.route.Peers
 		for _, peer := range g.route.Peers {
 			peer.ping()
-			s.ways.inquire(peer, peer.read())
+			s.ways.inquire(peer)
 		}
 	}
 	return asked
 }
 
 func (s *scatterer[Resp]) isGivenUp(g *group) bool {
-	mayAnswer := func(peer *Peer) bool {
-		h := peer.read()
-		return !h.pinging || !s.isGone(peer, h, s.giveUpAfter)
-	}
+	mayAnswer := func(peer *Peer) bool { return peer.judge(s.terms).ruling != missing || !peer.read().isPinged }
 	return g.route.of >= wideRoutes && !slices.ContainsFunc(g.route.Peers, mayAnswer)
 }
 
 // verdict lists the unanswered shards that aren't known to be missing.
 func (s *scatterer[Resp]) verdict(groups []*group) (v Verdict) {
+	atTheEnd := s.terms
+	atTheEnd.proof = 0
 	for _, g := range groups {
 		mayServe := func(peer *Peer) bool {
-			return !s.isGone(peer, peer.read(), leastSilence) && !slices.Contains(g.declined, peer)
+			return peer.judge(atTheEnd).ruling != missing && !slices.Contains(g.declined, peer)
 		}
 		if len(g.shards) > 0 && slices.ContainsFunc(g.route.Peers, mayServe) {
 			v.Late = append(v.Late, g.shards...)

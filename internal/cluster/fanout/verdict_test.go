@@ -88,7 +88,7 @@ func TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown(t *testing.T) {
 				for _, shard := range all {
 					peers = append(peers, spread.Route(shard).Peers...)
 				}
-				Introduce(peers)
+				spread.Introduce(peers, 0)
 				spread.Route(0).Peers[0].list(true)
 				got := judge(t, spread, time.Second, 0)
 				require.Equal(t, []any{c.missing, c.late}, []any{got.missing, got.late})
@@ -100,7 +100,7 @@ func TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown(t *testing.T) {
 func TestADialThatTimesOutIsNoRefusal(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		spread, route := over(&fake{takes: 2 * time.Second, stalled: true, err: status.Error(codes.Unavailable, "the dial timed out")})
-		Introduce(route.Peers)
+		spread.Introduce(route.Peers, 0)
 		require.Equal(t, judged{late: all, took: 9 * time.Second}, judge(t, spread, 9*time.Second, 0))
 	})
 }

@@ -80,8 +80,8 @@ func onProcesses(t *testing.T, processes []process, test func(*testing.T, *Searc
 			peer := fanout.NewPeer("", "", fanouttest.Caller(&p))
 			peers, routes = append(peers, peer), append(routes, &fanout.Route{Peers: []*fanout.Peer{peer}})
 		}
-		fanout.Introduce(peers)
 		shards := &fanout.Spread{Route: func(shard uint32) *fanout.Route { return routes[shard] }, Hedge: 20 * time.Millisecond}
+		shards.Introduce(peers, 0)
 		queue := admit.New()
 		queue.Report(admit.Load{Cores: 4})
 		defer time.Sleep(time.Minute) // Pings end.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -38,6 +39,9 @@ type Dial func(ctx context.Context, isWanted func() bool) (io.ReadWriteCloser, e
 type Client struct {
 	ctx  context.Context
 	dial Dial
+	// isLost says that the last link or dial failed, and latestPulse is that of link. They change under mu, and every call reads them without.
+	isLost      atomic.Bool
+	latestPulse atomic.Pointer[pulse]
 
 	// mu comes before the link's lock.
 	mu sync.Mutex
@@ -46,8 +50,8 @@ type Client struct {
 	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
 	link    *link
 	failure error
-	// isLost says that the last link or dial failed, and wanted that a call has found no link since isWanted last looked.
-	isLost, wanted bool
+	// wanted says that a call has found no link since isWanted last looked.
+	wanted bool
 	// refusedAt is when the last dial failed, if it failed at once. Unless that was just now, a call
 	// that insists clears failure and signals redial, which ends the pause before the next dial.
 	refusedAt time.Time
@@ -157,9 +161,8 @@ func (c *Client) Abandon(call *Call) {
 
 // IsCutOff implements Caller.
 func (c *Client) IsCutOff() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.isLost || c.link != nil && c.link.isDoubtful.Load()
+	latest := c.latestPulse.Load()
+	return c.isLost.Load() || latest != nil && latest.isDoubtful.Load()
 }
 
 func (c *Client) isWanted() bool {
@@ -209,7 +212,8 @@ func (c *Client) keep() {
 		}
 	}
 	c.mu.Lock()
-	c.keeping, c.failure, c.isLost = false, nil, false
+	c.keeping, c.failure = false, nil
+	c.isLost.Store(false)
 	if c.ctx.Err() != nil {
 		c.failure = grpcstatus.Error(codes.Canceled, "the client is closed")
 	}
@@ -264,9 +268,14 @@ func (c *Client) connect(ctx context.Context) time.Duration {
 // set changes the link. With the loss of one, its calls fail.
 func (c *Client) set(l *link, cause error) {
 	c.mu.Lock()
-	c.link, c.failure, c.isLost = l, nil, l == nil
-	if l != nil {
+	c.link, c.failure = l, nil
+	if l == nil {
+		c.isLost.Store(true)
+		c.latestPulse.Store(nil)
+	} else {
 		c.refusedAt = time.Time{}
+		c.latestPulse.Store(&l.pulse)
+		c.isLost.Store(false)
 	}
 	if cause != nil {
 		c.failure = grpcstatus.Error(codes.Unavailable, cause.Error())

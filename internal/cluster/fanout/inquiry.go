@@ -3,7 +3,6 @@ package fanout
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +21,6 @@ const (
 	inquiryGap = 10 * time.Millisecond
 	// longestInquiry outlasts the dials after a cut, and the catalog's wait for a dead process.
 	longestInquiry = pingTimeout
-	// A finding that is in use is renewed after renewAfter. One that isn't is forgotten after findingLasts.
-	renewAfter, findingLasts = suspicion, pingTimeout
 )
 
 var errNotReached = errors.New("that gateway doesn't reach the process either")
@@ -44,30 +41,12 @@ var errNotReached = errors.New("that gateway doesn't reach the process either")
 // Until then, the process's shards are late and not missing. A process has one inquiry at a time, however many requests wait for it.
 // Nothing is remembered about the other gateways, so what one said of one process never decides about another.
 type ways struct {
-	dial func(address string) mux.Caller
-	line *longestLine
+	dial         func(address string) mux.Caller
+	surroundings *surroundings
 	// wasCutOff is as in Router.WatchCuts.
 	wasCutOff func() bool
 	// gateways has the others. It is replaced, never changed.
 	gateways atomic.Pointer[[]mux.Caller]
-}
-
-// finding is the outcome of an inquiry.
-type finding struct {
-	// via is a gateway that reaches the process, or nil if none does.
-	via mux.Caller
-	// asOf is a reading of clock. served is the peer's count of answers then, since one more makes the finding void.
-	asOf   time.Duration
-	served int64
-}
-
-// inquiries is what a Peer keeps of them.
-type inquiries struct {
-	last atomic.Pointer[finding]
-
-	mu sync.Mutex
-	// ended is closed when the inquiry that is under way ends. It is nil if there is none.
-	ended chan struct{}
 }
 
 func (w *ways) others() []mux.Caller {
@@ -86,67 +65,37 @@ func (w *ways) list(addresses []string) {
 	w.gateways.Store(&list)
 }
 
-// isLost reports whether the catalog hears the peer, and this gateway doesn't.
-func (p *Peer) isLost(h health) bool {
-	return h.state != down && (h.unheard >= silentHedge || p.caller.IsCutOff())
-}
-
-// finding returns nil if none holds.
-func (p *Peer) finding(h health) *finding {
-	found := p.inquiries.last.Load()
-	if found == nil || found.served != h.served || clock()-found.asOf > findingLasts {
-		return nil
-	}
-	return found
-}
-
-// via returns the gateway through which to call a peer, or nil.
-func (p *Peer) via(h health) mux.Caller {
-	if found := p.finding(h); found != nil && p.isLost(h) {
-		return found.via
-	}
-	return nil
-}
-
-// othersAgree reports whether this gateway's own evidence against a peer may count.
-func (w *ways) othersAgree(peer *Peer, h health) bool {
-	found := peer.finding(h)
-	return h.state == down || len(w.others()) == 0 || found != nil && found.via == nil
-}
-
-// inquire begins an inquiry about a peer, if one is due. It returns a channel that is closed at its end, or nil if none is under way.
-func (w *ways) inquire(peer *Peer, h health) <-chan struct{} {
-	if !peer.isLost(h) || len(w.others()) == 0 {
-		return nil
-	}
-	in := &peer.inquiries
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	found := peer.finding(h)
-	if in.ended == nil && (found == nil || clock()-found.asOf >= renewAfter) {
-		in.ended = make(chan struct{})
-		go func() {
-			in.last.Store(w.find(peer))
-			in.mu.Lock()
-			defer in.mu.Unlock()
-			close(in.ended)
-			in.ended = nil
-		}()
-	}
-	return in.ended
-}
-
-// find makes an inquiry. Each process has its own order of the gateways, so that they share the detours.
-func (w *ways) find(peer *Peer) *finding {
-	gateways, served := w.others(), peer.read().served
+// inquire begins an inquiry about a peer, if one is due. While that has no earlier finding to go by, it returns a channel that is closed at its end.
+func (w *ways) inquire(peer *Peer) (awaited <-chan struct{}) {
+	gateways := w.others()
 	if len(gateways) == 0 {
 		return nil
 	}
+	peer.update(func(l *liveness, now time.Duration) {
+		if l.beginInquiry(now) {
+			peer.inquiryEnded = make(chan struct{})
+			go w.runInquiry(peer, gateways, peer.inquiryEnded)
+		}
+		if l.isInquiring && l.findingAt(now) == noFinding && l.stateAt(now).isLost() {
+			awaited = peer.inquiryEnded
+		}
+	})
+	return awaited
+}
+
+func (w *ways) runInquiry(peer *Peer, gateways []mux.Caller, ended chan<- struct{}) {
+	defer close(ended)
+	found, via := w.find(peer, gateways)
+	peer.update(func(l *liveness, now time.Duration) { l.endInquiry(found, via, now) })
+}
+
+// find asks the gateways about a peer. Each process has its own order of them, so that they share the detours.
+func (w *ways) find(peer *Peer, gateways []mux.Caller) (finding, mux.Caller) {
 	whileLost, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
 		defer cancel()
-		for peer.isLost(peer.read()) && wait.Sleep(whileLost, silenceTick) {
+		for peer.state().isLost() && wait.Sleep(whileLost, silenceTick) {
 			peer.ping() // That also keeps the dials for its link coming.
 		}
 	}()
@@ -161,27 +110,29 @@ func (w *ways) find(peer *Peer) *finding {
 	})
 	switch {
 	case err == nil && peer.isQuickerVia(whileLost, via):
-		return &finding{via: via, asOf: clock(), served: served}
+		return reachedByAnother, via
 	case err != nil && whileLost.Err() == nil:
-		return &finding{asOf: clock(), served: served}
+		return reachedByNone, nil
 	}
-	return nil
+	return noFinding, nil
 }
 
 // isQuickerVia reports whether a detour is worth taking. A peer that only ignores pings may be busy, and would then
 // get each call twice. So one ping by the detour must first overtake this gateway's own.
 func (p *Peer) isQuickerVia(ctx context.Context, gateway mux.Caller) bool {
-	if p.caller.IsCutOff() {
+	if p.state() == cutOff {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, suspicion)
 	defer cancel()
 	_, err := p.callVia(ctx, gateway, wire.Shards_Lookup_FullMethodName, nil)
-	return err == nil && p.isLost(p.read())
+	return err == nil && p.state().isLost()
 }
 
 // pingTime returns how long a process has to answer the ping of a gateway that was asked about it.
-func (w *ways) pingTime() time.Duration { return max(silentHedge, time.Duration(w.line.patience())) }
+func (w *ways) pingTime() time.Duration {
+	return max(silentHedge, time.Duration(w.surroundings.patience()))
+}
 
 // askAbout returns nil if another gateway reaches the peer. While that gateway can't be reached, it asks again.
 func (p *Peer) askAbout(ctx context.Context, gateway mux.Caller) error {
@@ -203,10 +154,10 @@ func (p *Peer) callVia(ctx context.Context, gateway mux.Caller, method string, r
 	return resp.Answer, err
 }
 
-// Forward implements wire.RangesServer. It says nothing of the process's health, since it doesn't know what the call asks.
+// Forward implements wire.RangesServer. It says nothing of the process's liveness, since it doesn't know what the call asks.
 func (s *RangeServer) Forward(ctx context.Context, req *wire.ForwardRequest) (*wire.ForwardResponse, error) {
 	peer := s.spread.peerAt(peerKey{req.Name, req.Address})
-	if peer == nil || peer.caller.IsCutOff() {
+	if peer == nil || peer.lacksLink() {
 		return &wire.ForwardResponse{Unreachable: true}, nil
 	}
 	if req.Method == "" {
