@@ -10,6 +10,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [The rules on evidence had gaps](the-rules-on-evidence-had-gaps.md)
 - [A monorepo's queue got other owners' pushes refused](a-monorepos-queue-held-back-other-owners.md)
 - [etcd's folders were deleted when they were put back](etcd-folders-that-were-put-back-were-deleted.md)
+- [The override let two etcd clusters meet](the-override-let-two-etcds-meet.md)
 - [A deletion ignored its body, and deleted everything](a-deletion-ignored-its-body.md)
 - [A follower vouched for a backup that had lost its objects](a-follower-vouched-for-an-emptied-backup.md)
 - [A follower ended for good, blocked a restore, hid a good state, or left a false alarm](a-follower-spoilt-recoveries.md)

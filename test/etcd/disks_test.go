@@ -5,6 +5,7 @@ package etcd_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -325,6 +326,31 @@ func TestFoldersThatArePutBackOneAtATimeLoseNothing(t *testing.T) {
 	c.await(c.members...)
 	c.write(5)
 	c.requireNothingLost()
+}
+
+func TestTheOverrideStartsNoFolderBesideAnotherEtcdThatHasNoLeader(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	c.write(5)
+	c.crashAll()
+	returning, silent := c.members[0], c.members[2]
+	own := returning.Backup(t)
+	for _, m := range c.members {
+		m.setDisk(t.TempDir())
+	}
+	c.start(c.members...)
+	returning.Crash()
+	silent.Crash()
+
+	returning.setDisk(own)
+	returning.spawn("--unchecked")
+	harness.Eventually(t, "the override to be refused", func(context.Context) error {
+		require.NotContains(t, returning.Output(), "starting unchecked")
+		if !strings.Contains(returning.Output(), "different etcd clusters") {
+			return errors.New("it hasn't been")
+		}
+		return nil
+	})
 }
 
 func TestAFolderWithNoDataTakesOtherMembers(t *testing.T) {

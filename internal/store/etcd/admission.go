@@ -153,6 +153,14 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 // admit makes one attempt to earn the right to start.
 func (m *member) admit(ctx context.Context) (admission, error) {
 	others, silence := m.askOthers(ctx)
+	how, err := m.admitAmong(ctx, others, silence)
+	if err != nil && !errors.Is(err, errStrangers) {
+		err = errors.Join(err, m.checkNoStrangers(others)) // Whatever else it waits for, the override must not start it beside them.
+	}
+	return how, err
+}
+
+func (m *member) admitAmong(ctx context.Context, others []state, silence error) (admission, error) {
 	if silence != nil && !canRejoin(others, len(m.Members)) {
 		return 0, fmt.Errorf("%w: %w", errSilence, silence)
 	}

@@ -116,6 +116,17 @@ func discountStrangers(members []state) ([]state, error) {
 	return members, nil
 }
 
+// checkNoStrangers returns nil unless one of the others is known to be of another etcd than this member's folder.
+func (m *member) checkNoStrangers(others []state) error {
+	own := *m.founding.Load()
+	for _, other := range others {
+		if own != "" && other.Founding != "" && other.Founding != own {
+			return fmt.Errorf("%w: this one's and that of %s", errStrangers, other.Name)
+		}
+	}
+	return nil
+}
+
 // checkOutvoted returns nil if this member's folder may give way to the running members' etcd.
 func (m *member) checkOutvoted(running []state) error {
 	if m.sharesFounding(running) || slices.ContainsFunc(running, func(s state) bool { return !s.Vacant }) || !m.mayHoldLog() {
