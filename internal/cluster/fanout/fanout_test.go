@@ -124,7 +124,7 @@ func TestFailover(t *testing.T) {
 		"a healthy peer is the only one asked":           {[]*fake{{}, {}}, outcome{all, 0}, []int32{1, 0}},
 		"a failure moves on at once":                     {[]*fake{{err: broken}, {}}, outcome{all, 0}, []int32{1, 1}},
 		"a twin makes up for one shard":                  {[]*fake{{lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1}},
-		"both lack a shard":                              {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1}},
+		"both lack a shard":                              {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}}, outcome{[]uint32{0, 2}, 0}, []int32{2, 2}},
 		"a third makes up for both":                      {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1, 1}},
 		"a hedge lacks the shards, and a third has them": {[]*fake{{takes: paused}, {lacks: all}, {}}, outcome{all, delay}, []int32{1, 1, 1}},
 		"all fail":                                         {[]*fake{{err: broken}, {err: broken}}, outcome{}, []int32{1, 1}},
