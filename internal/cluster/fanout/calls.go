@@ -41,6 +41,8 @@ type call struct {
 	began  time.Duration
 	// hedged says that its twin has been asked, and rerouted that its peer has been asked again by a detour.
 	hedged, rerouted bool
+	// isLastResort says that no other replica is likely to answer for some of its shards.
+	isLastResort bool
 	// hadServed is the peer's count of answers when the call began.
 	hadServed int64
 

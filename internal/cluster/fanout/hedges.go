@@ -57,7 +57,8 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := j.ruling != ask || overdue && (stuck || c.spendHedge())
+		awaitsLog := c.isLastResort && took >= s.hedge && c.peer.lag.hasAny(c.shards) // Its twin is behind too, and may catch up sooner.
+		hedges := j.ruling != ask || awaitsLog || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			again = append(again, c.groups...)

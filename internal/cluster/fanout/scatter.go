@@ -88,7 +88,10 @@ type group struct {
 	// unlinked has a peer for each time that it wasn't connected. It is tried again after all
 	// others, since it may have just restarted, or this gateway may have just woken.
 	unlinked []*Peer
-	// declined lists the peers that have failed for good, or have answered without the shards.
+	// passed lists the peers that have answered without the shards, so that a twin would be asked. They may be only a
+	// little behind the log, so each is asked once more after all others, and is then told that there is no twin.
+	passed []*Peer
+	// declined lists the peers that have failed for good, or have answered without the shards for the last time.
 	declined []*Peer
 	// isTwinless says that at most one of its replicas was in use when the request began.
 	isTwinless bool
@@ -281,6 +284,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 			c.groups, c.shards = append(c.groups, g), append(c.shards, g.shards...)
 		}
 		c.Insist = c.Insist || slices.Contains(g.unlinked, peer)
+		c.isLastResort = c.isLastResort || g.isTwinless || slices.Contains(g.passed, peer)
 	}
 	for i := range calls {
 		c := &calls[i]
@@ -360,14 +364,32 @@ func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 	for _, g := range c.groups {
 		g.shards = s.unanswered(g.shards)
 		// The next peer is asked even with a call in flight: if a hedge was in vain, the first call is still late.
-		if len(g.shards) > 0 {
-			g.noteLack(c)
+		if len(g.shards) == 0 {
+			continue
+		}
+		g.noteLack(c)
+		if other := s.ratherAwaited(g); other != nil {
+			other.hedged = false
+		} else {
 			again = append(again, g)
 		}
 	}
 	if len(again) > 0 && s.ctx.Err() == nil {
 		s.askAgain(again)
 	}
+}
+
+// ratherAwaited returns a call for a group that is still in flight, if the next peer has passed already. That is then asked only as the call's hedge.
+func (s *scatterer[Resp]) ratherAwaited(g *group) *call {
+	if len(g.untried) == 0 || !slices.Contains(g.passed, g.untried[0]) {
+		return nil
+	}
+	for c := range s.inFlight {
+		if slices.Contains(c.groups, g) {
+			return c
+		}
+	}
+	return nil
 }
 
 // askAgain launches hedges or retries. Those of a wide request share packets, so that a fault can't multiply them.
@@ -386,8 +408,11 @@ func (g *group) noteLack(c *call) {
 		peer.lag.add(g.shards)
 	}
 	switch {
-	case code == codes.DeadlineExceeded:
-		// The request's own time ran out, which says nothing of the peer.
+	case c.err == nil && c.view != nil && !c.isLastResort:
+		g.passed = append(g.passed, peer)
+		g.untried = append(g.untried, peer)
+	case code == codes.DeadlineExceeded, code == codes.ResourceExhausted:
+		// The request's own time ran out, or the peer is busy. Either way it lives.
 	case code == codes.Unavailable && (c.took >= slowFailure || g.tries(peer) < mostTries):
 		g.unlinked = append(g.unlinked, peer)
 		g.untried = append(g.untried, peer)

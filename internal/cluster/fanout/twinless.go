@@ -86,9 +86,9 @@ func (c *call) isTwinless() bool {
 	return slices.ContainsFunc(c.groups, func(g *group) bool { return g.isTwinless })
 }
 
-// viewFor tells a twinless call's process that it is the only one to ask. The view may be nil.
+// viewFor tells the process of a last resort that it is the only one to ask. The view may be nil.
 func (s *scatterer[Resp]) viewFor(c *call, view *wire.View) *wire.View {
-	if view == nil || !c.isTwinless() {
+	if view == nil || !c.isLastResort {
 		return view
 	}
 	if s.twinlessViews == nil {

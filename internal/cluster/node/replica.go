@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
@@ -43,8 +44,7 @@ type replica struct {
 	// freeMergers counts the merges that may yet be begun. They and nextIdleLook are taken only by keepMerging.
 	freeMergers  atomic.Int32
 	nextIdleLook time.Time
-	// behindSince is when a request first found it behind, or nil if the last one didn't.
-	behindSince atomic.Pointer[time.Time]
+	catchUp      fanout.CatchUp
 	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
 	lastLoss atomic.Uint64
 

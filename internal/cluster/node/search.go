@@ -45,7 +45,11 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 			return nil, err
 		}
 	}
-	replicas := slices.DeleteFunc(n.readyAt(ctx, shards, view), func(r *replica) bool { return r.mayMislead(view.AccessEpoch) })
+	replicas, err := n.readyAt(ctx, shards, view)
+	if err != nil {
+		return nil, err
+	}
+	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return r.mayMislead(view.AccessEpoch) })
 	for len(replicas) > 0 {
 		engines := make([]*shard.Shard, len(replicas))
 		for i, r := range replicas {

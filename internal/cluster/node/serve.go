@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -18,12 +17,13 @@ import (
 
 // ready returns those of these shards' replicas that have applied the entry with this epoch and hash.
 func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash uint64) []*replica {
-	return n.readyAt(ctx, shards, &wire.View{History: history, AccessEpoch: epoch, AccessHash: hash})
+	replicas, _ := n.readyAt(ctx, shards, &wire.View{History: history, AccessEpoch: epoch, AccessHash: hash}) // Only a twinless view fails.
+	return replicas
 }
 
-// readyAt is ready for a view's access epoch.
-func (n *Node) readyAt(ctx context.Context, shards []uint32, view *wire.View) []*replica {
-	history, epoch, hash, wait := view.History, view.AccessEpoch, view.AccessHash, fanout.CatchUpWait(view.Twinless)
+// readyAt is ready for a view's access epoch. It may fail with fanout.ErrBehind.
+func (n *Node) readyAt(ctx context.Context, shards []uint32, view *wire.View) ([]*replica, error) {
+	history, epoch, hash := view.History, view.AccessEpoch, view.AccessHash
 	hosted, replicas := *n.hosted.Load(), make([]*replica, 0, len(shards))
 	for _, number := range shards {
 		if h := hosted[number]; h != nil && h.feed.history == history {
@@ -33,41 +33,37 @@ func (n *Node) readyAt(ctx context.Context, shards []uint32, view *wire.View) []
 			}
 		}
 	}
-	asked := time.Now()
-	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !r.isOpenTo(ctx) || !r.reach(ctx, epoch, asked, wait) })
-	// They have one table, which is never behind any of them.
-	if len(replicas) > 0 && !replicas[0].feed.table.Has(epoch, hash) {
-		return nil
+	demand := fanout.Demand{Epoch: epoch, Asked: time.Now(), IsTwinless: view.Twinless}
+	ready := replicas[:0]
+	for _, r := range replicas {
+		if !r.isOpenTo(ctx) {
+			continue
+		}
+		reached, err := r.reach(ctx, demand)
+		if err != nil {
+			return nil, err
+		}
+		if reached {
+			ready = append(ready, r)
+		}
 	}
-	return replicas
+	// They have one table, which is never behind any of them.
+	if len(ready) > 0 && !ready[0].feed.table.Has(epoch, hash) {
+		return nil, nil
+	}
+	return ready, nil
 }
 
-// reach waits for the replica to apply an epoch. All the waits of a request count from when it was asked, so they don't add up.
-func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time, wait time.Duration) bool {
-	if applied := r.position.applied.Load(); applied < epoch {
-		// It is still replaying what it missed before it was opened, so its twin is quicker.
-		if applied < r.position.firstHead {
-			return false
+// reach waits for the replica to apply an epoch. Nobody waits while it replays what it missed before it was opened.
+func (r *replica) reach(ctx context.Context, demand fanout.Demand) (bool, error) {
+	if r.position.applied.Load() < demand.Epoch {
+		if r.position.isReplaying() {
+			return false, nil
 		}
-		r.behindSince.CompareAndSwap(nil, new(asked))
-		since := r.behindSince.Load()
-		if since == nil {
-			since = new(asked)
-		}
-		left := wait - time.Since(*since)
-		if left <= 0 {
-			return false
-		}
-		ctx, cancel := context.WithDeadline(ctx, stopTime(ctx, left))
-		defer cancel()
-		if r.position.moved.Until(ctx, func() bool { return r.position.applied.Load() >= epoch }) != nil {
-			return false
-		}
+		demand.StopAt = stopTime(ctx, 0)
 	}
-	if r.behindSince.Load() != nil {
-		r.behindSince.Store(nil)
-	}
-	return r.life.ctx.Err() == nil
+	reached, err := r.catchUp.Await(ctx, demand, &r.position.applied, &r.position.moved)
+	return reached && r.life.ctx.Err() == nil, err
 }
 
 // cachedListBytes holds the reader lists of 80 callers who read 100,000 repositories each, or of thousands of usual ones.

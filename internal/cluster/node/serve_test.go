@@ -28,7 +28,7 @@ func advance(t *testing.T, r *replica) {
 	require.True(t, r.apply(step{Step: shard.Step{Position: shard.Position{Cluster: r.host.cluster, Shard: r.number, Epoch: epoch}}}))
 }
 
-var catchUpWait = fanout.CatchUpWait(false)
+const catchUpWait = fanout.CatchUpWait
 
 // Such a replica may not have heard that a repository became public, and its answer would lack that repository's files.
 func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
@@ -58,7 +58,12 @@ func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 			require.Equal(t, []any{[]uint32{0}, wait}, []any{answered, took})
 		}
 
-		// With nobody else to ask, it is waited for longer.
+		// With nobody else to ask, it is waited for longer, and is late if the request's time ends first.
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := n.Search(brief, &wire.SearchRequest{View: &wire.View{Query: "needle", ContentEpoch: 1, AccessEpoch: 2, Twinless: true}, Shards: []uint32{0, 1}, Limit: 1})
+		require.ErrorIs(t, err, fanout.ErrBehind)
+		require.NoError(t, brief.Err())
 		twinless := make(chan *wire.Scans)
 		go func() {
 			view := &wire.View{Query: "needle", ContentEpoch: 1, AccessEpoch: 2, Twinless: true}
@@ -132,7 +137,9 @@ func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
 		r := replicaOf(t, h, engine, head)
 		for _, wait := range []time.Duration{0, catchUpWait} {
 			began := time.Now()
-			require.False(t, r.reach(t.Context(), head+1, began, catchUpWait))
+			reached, err := r.reach(t.Context(), fanout.Demand{Epoch: head + 1, Asked: began})
+			require.NoError(t, err)
+			require.False(t, reached)
 			require.Equal(t, wait, time.Since(began))
 			advance(t, r)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -20,10 +21,9 @@ const (
 
 // progress is how far a stand-in has applied the log.
 type progress struct {
-	epoch atomic.Uint64
-	moved wait.Signal
-	// behindSince is when a request first found it behind, or nil.
-	behindSince atomic.Pointer[time.Time]
+	epoch   atomic.Uint64
+	moved   wait.Signal
+	catchUp fanout.CatchUp
 }
 
 func (p *progress) advance(epoch uint64) {
@@ -31,22 +31,11 @@ func (p *progress) advance(epoch uint64) {
 	p.moved.Fire()
 }
 
-// reach waits for an epoch, until some time after the first request that had to.
-func (p *progress) reach(ctx context.Context, epoch uint64, within time.Duration) bool {
-	if p.epoch.Load() < epoch {
-		since := new(time.Now())
-		if earlier := p.behindSince.Load(); earlier != nil {
-			since = earlier
-		}
-		p.behindSince.Store(since)
-		ctx, cancel := context.WithDeadline(ctx, since.Add(within))
-		defer cancel()
-		if p.moved.Until(ctx, func() bool { return p.epoch.Load() >= epoch }) != nil {
-			return false
-		}
-	}
-	p.behindSince.Store(nil)
-	return true
+// reach waits for an epoch.
+func (p *progress) reach(ctx context.Context, epoch uint64, isTwinless bool) bool {
+	// With no time to stop at, a call that is late ends at its deadline, and there is no error.
+	reached, _ := p.catchUp.Await(ctx, fanout.Demand{Epoch: epoch, Asked: time.Now(), IsTwinless: isTwinless}, &p.epoch, &p.moved)
+	return reached
 }
 
 // catchUp replays a long tick entry by entry. It asks its feeder for each slice that the tick lacks.

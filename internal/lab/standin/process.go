@@ -13,7 +13,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/spur-search/spur/internal/base/sched"
-	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -87,7 +86,7 @@ func upkeepWait() time.Duration {
 
 // hasReached reports whether it can answer at an epoch, after the short wait that a real process would make.
 func (p *process) hasReached(ctx context.Context, epoch uint64, isTwinless bool) bool {
-	return p.machine == nil || p.applied.reach(ctx, epoch, fanout.CatchUpWait(isTwinless))
+	return p.machine == nil || p.applied.reach(ctx, epoch, isTwinless)
 }
 
 func (p *process) hitsByShard(query string, cluster *wire.Cluster) map[uint32][]key {
