@@ -28,6 +28,8 @@ type Policy struct {
 	MayHedge func() bool
 	// Final, if set, reports whether an error is an answer that any peer would give.
 	Final func(error) bool
+	// Stop, if set, ends a call that is late or has had a failure, once it is closed.
+	Stop <-chan struct{}
 }
 
 type outcome[T any] struct {
@@ -128,6 +130,8 @@ func (r *race[T]) run(untilNext time.Duration) (last outcome[T]) {
 			}
 			// Attempts thin out as the wait grows, to spare peers that are overloaded.
 			next = wait.After(max(r.Delay, time.Since(began)/8))
+		case <-r.Stop:
+			return outcome[T]{err: context.Canceled}
 		case <-r.ctx.Done():
 			if last.err == nil {
 				return outcome[T]{err: r.ctx.Err()}

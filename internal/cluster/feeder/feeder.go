@@ -102,13 +102,15 @@ func (f *Feeder) Run(ctx context.Context) error {
 
 // lookForCut lets the gateway refuse requests at once while it is cut off.
 func (f *Feeder) lookForCut(ctx context.Context) {
-	for wait.Sleep(ctx, signOfLife) {
-		f.config.Catalog.LookForCut(ctx, f.feed.isSilent())
+	for wait.Sleep(ctx, catalogclient.LookEvery) {
+		f.config.Catalog.LookForCut(ctx, f.config.Address, f.feed.isSilentFor(catalogclient.LogSilence))
 	}
 }
 
 // WasCutOff reports whether the feeder has lost the log, or has only just got it back.
-func (f *Feeder) WasCutOff() bool { return f.feed.isSilent() || f.feed.resumed.within(returnLasts) }
+func (f *Feeder) WasCutOff() bool {
+	return f.feed.isSilentFor(outOfTouch) || f.feed.resumed.within(returnLasts)
+}
 
 // tick returns the cluster's topology.Tick.
 func (f *Feeder) tick() time.Duration { return topology.Tick(f.topology.Load().Processes()) }

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -119,7 +120,7 @@ func (f *feed) add(list []*wire.Update) error {
 	f.updates = f.updates[max(0, len(f.updates)-keptUpdates):]
 	f.mu.Unlock()
 	f.mapEpoch.Store(list[len(list)-1].MapEpoch)
-	if f.isSilent() {
+	if f.isSilentFor(outOfTouch) {
 		f.resumed.mark()
 	}
 	f.heard.mark()
@@ -127,8 +128,10 @@ func (f *feed) add(list []*wire.Update) error {
 	return nil
 }
 
-// isSilent is false before the first update.
-func (f *feed) isSilent() bool { return f.heard.at.Load() != nil && !f.heard.within(outOfTouch) }
+// isSilentFor is false before the first update.
+func (f *feed) isSilentFor(d time.Duration) bool {
+	return f.heard.at.Load() != nil && !f.heard.within(d)
+}
 
 // after returns the kept updates after an epoch, and false if they don't reach back that far.
 func (f *feed) after(epoch uint64) ([]*update, bool) {

@@ -52,6 +52,7 @@ type Catalog interface {
 	Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyResponse, error)
 	Status(context.Context, *wire.Empty) (*wire.ClusterStatus, error)
 	Health(context.Context) []*wire.CatalogHealth
+	UntilCutOff(context.Context) (context.Context, context.CancelFunc)
 	MoveLog(context.Context) (*wire.MoveLogResponse, error)
 }
 

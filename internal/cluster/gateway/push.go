@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
@@ -27,7 +28,12 @@ func (s *Server) push(c *call) error {
 		Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }, Settings: c.firstSettings, OnHeader: c.noteTakeOver,
 		OnLanded: func() { c.changed = true },
 	}
-	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
+	ctx, cancel := s.cfg.Catalog.UntilCutOff(c.r.Context())
+	defer cancel()
+	answer, err := s.cfg.Ingester.Push(ctx, sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
+	if cause := context.Cause(ctx); err != nil && !c.changed && api.HasCode(cause, api.CodeUnavailable) {
+		err = cause // Each wait has its own word for being ended, and a 429 would keep the caller at this gateway.
+	}
 	if err != nil {
 		c.noteFailedWrite(err)
 		return err

@@ -58,9 +58,7 @@ type Client struct {
 	waiters              waiters
 	// unlisted is nil for a client that can dial nobody else.
 	unlisted *unlisted
-	// isLinkCut is nil for a client of stubs. probeFailed is the last outcome of LookForCut.
-	isLinkCut   func(address string) bool
-	probeFailed atomic.Bool
+	cutWatch *cutWatch
 	// reportFailed says that the last report didn't reach the leader.
 	reportFailed atomic.Bool
 	// damaged is the last long set of damaged repositories that a Begin returned.
@@ -70,14 +68,12 @@ type Client struct {
 // New returns a client for the catalogs at addrs, of which there must be some.
 func New(pool *rpc.Pool, addrs []string) *Client {
 	links := &links{dial: pool.Mux}
-	c := NewDialing(addrs, rand.IntN(len(addrs)), links.catalogAt)
-	c.isLinkCut = func(address string) bool { return pool.Caller(address).IsCutOff() }
-	return c
+	return NewDialing(addrs, rand.IntN(len(addrs)), links.catalogAt)
 }
 
 // NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
 func NewFromStubs(replicas []wire.CatalogClient, first int) *Client {
-	c := &Client{leader: newLeadership(), seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
+	c := &Client{leader: newLeadership(), seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames(), cutWatch: newCutWatch()}
 	c.beginReplica.Store(int32(first))
 	c.reader.Store(int32(first))
 	c.known.Store(&replicas)
@@ -116,11 +112,16 @@ func try[Req, Resp any](ctx context.Context, c *Client, policy hedge.Policy, m m
 }
 
 func tryEach[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (none Resp, _ error) {
-	if c.isCutOff() {
+	linked := c.cutWatch.whileLinked()
+	if linked.Err() != nil {
 		return none, errCutOff
 	}
-	policy.Final = func(err error) bool { return rpc.IsFinal(err) || c.isCutOff() }
-	return tryUntilFinal(ctx, c, policy, attempt)
+	policy.Final, policy.Stop = rpc.IsFinal, linked.Done()
+	resp, err := tryUntilFinal(ctx, c, policy, attempt)
+	if !rpc.IsFinal(err) && linked.Err() != nil {
+		return none, errCutOff
+	}
+	return resp, err
 }
 
 func tryUntilFinal[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
