@@ -19,4 +19,20 @@ The first version lost its plan at an election, and a simulation made it panic w
 
 **Test.** `TestChangesOfTheReplicasLeaveRunsWhole` and `TestAChangeOfTheReplicasCopiesNoMoreThanItMust`.
 
-**Cost.** The plan needs equal weights and equal shards, so `TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines` is marked. Using it there all the same was tried, and not kept: 32 runs became 40 in place of 45, for 153 copies in place of 129. With fewer shards than processes, a simulation made up to two more copies for each change.
+**Cost.** With fewer shards than processes, a simulation made up to two more copies for each change.
+
+## Unequal weights or shards
+
+Equal blocks don't suit those, so they were left as they had been. Using the blocks all the same was tried, and not kept: 32 runs became 40 in place of 45, for 153 copies in place of 129.
+
+**Fix.** The plan walks along the shards, and gives each process one stretch of the length that it is due. Those that hold the last shards go first. If every zone is to have as many replicas, a process's due is its part of its zone.
+
+| A third replica, with weights of 2 to 4 | Runs with two | With three: before; after | Copies: before; after |
+|---|---|---|---|
+| 120 shards on 12 machines | 22 | 48; 34 | 121; 122 |
+| 1,000 on 50 | 124 | 350; 172 | 1,000; 1,001 |
+| 600 on 30, in three zones | 118 | 237; 142 | 618; 601 |
+
+Dues that ignored the zones left 212 runs in the last row, for 674 copies. The same walk for a replica fewer left more runs than dropping the newest does (182 against 108), so that isn't planned. Going down to one replica on unequal machines still copies about half of the shards.
+
+**Test.** `TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines` and `TestAThirdReplicaGivesEachUnequalMachineOneMoreRun`.

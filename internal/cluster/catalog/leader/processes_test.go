@@ -1,13 +1,14 @@
 package leader
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestNewProcessesGetShardsThoughEveryMachineHasThemAll(t *testing.T) {
@@ -65,7 +66,6 @@ func TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection(t *testing.T) {
 }
 
 func TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines(t *testing.T) {
-	knownbug.Expect(t, "a change of the replicas scatters shards if weights or shards are unequal", "the runs were scattered")
 	f := newFarm(t, 120, 2)
 	f.add(slices.Repeat([]int{1}, 12)...)
 	for i, n := range f.layout.Nodes {
@@ -80,4 +80,20 @@ func TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines(t *testing.T) {
 	f.settle(3)
 	t.Logf("%d runs became %d, with %d copies", fresh, f.runs(), f.built)
 	require.LessOrEqual(t, f.runs(), fresh+len(f.layout.Nodes), "the runs were scattered")
+}
+
+func TestAThirdReplicaGivesEachUnequalMachineOneMoreRun(t *testing.T) {
+	for _, c := range []struct{ shards, machinesInZone, zones int }{{120, 12, 1}, {1000, 50, 1}, {600, 10, 3}} {
+		f, random := newFarm(t, uint32(c.shards), 2), rand.New(rand.NewPCG(1, 2))
+		f.add(slices.Repeat([]int{1}, c.zones*c.machinesInZone)...)
+		for i, n := range f.layout.Nodes {
+			n.Zone, n.Weight = fmt.Sprint("zone", i%c.zones), float32(2+random.IntN(3))
+		}
+		f.settle(2)
+		runs := f.runs()
+		f.meta.Cluster.Replicas, f.built = 3, 0
+		f.settle(3)
+		require.LessOrEqual(t, f.runs(), runs+len(f.layout.Nodes), "%+v", c)
+		require.LessOrEqual(t, f.built, c.shards*21/20, "%+v", c)
+	}
 }

@@ -11,6 +11,7 @@ import (
 // A process builds only a few at a time, so choosing shard by shard would scatter its run. Instead the shards are cut
 // into as many blocks as there are processes. For each replica more or fewer, every process gains or loses one whole block,
 // at an end of its run if it can. That keeps the load even, and copies nothing more than the change itself needs.
+// Equal blocks don't suit unequal processes or shards. Each process then gains a stretch of its own length: see stretches.go.
 //
 // It is only a preference of repair's.
 type recount map[uint32][]*node
@@ -34,15 +35,17 @@ func (p *planner) followReplicas() {
 	if before == after || len(shards) == 0 || len(p.open) == 0 {
 		return
 	}
-	// Blocks are equal, so they suit only equal processes and shards.
-	isUneven := slices.ContainsFunc(p.open, func(n *node) bool { return n.capacity != p.open[0].capacity }) ||
-		slices.ContainsFunc(shards, func(shard uint32) bool { return p.sizeOf(shard) != 1 })
-	if isUneven {
-		return
-	}
 	p.survey.recount = recount{}
 	for _, shard := range shards {
 		p.survey.recount[shard] = slices.Clone(p.survey.roster.placed.At(shard)[:before])
+	}
+	isUneven := slices.ContainsFunc(p.open, func(n *node) bool { return n.capacity != p.open[0].capacity }) ||
+		slices.ContainsFunc(shards, func(shard uint32) bool { return p.sizeOf(shard) != 1 })
+	if isUneven {
+		for replicas := before; replicas < after; replicas++ {
+			p.addStretches(shards, p.dueAt(replicas+1))
+		}
+		return
 	}
 	count := min(len(p.open), len(shards))
 	blocks := make([][]uint32, count)
