@@ -66,6 +66,8 @@ type Leader struct {
 	withoutRoom uint32
 	// splitObstacle is what kept the last plan from the next step of a split.
 	splitObstacle wire.SplitObstacle
+	// begunTrade is nil once it has been taken.
+	begunTrade *Trade
 }
 
 // mark records how far the log had come by some time, on this process's
