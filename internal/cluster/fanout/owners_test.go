@@ -38,6 +38,8 @@ const (
 type way struct {
 	delay   atomic.Int64
 	refuses atomic.Bool
+	// standsUntil is a reading of clock before which nothing passes.
+	standsUntil atomic.Int64
 	// core, if set, is one that all which pass must wait for.
 	core *sharedCore
 }
@@ -48,7 +50,7 @@ func (w *way) pass(ctx context.Context) error {
 	if w.refuses.Load() {
 		return status.Error(codes.Unavailable, "connection refused")
 	}
-	wait.Sleep(ctx, time.Duration(w.delay.Load())+w.core.book())
+	wait.Sleep(ctx, max(0, time.Duration(w.standsUntil.Load())-clock())+time.Duration(w.delay.Load())+w.core.book())
 	return status.FromContextError(ctx.Err()).Err()
 }
 

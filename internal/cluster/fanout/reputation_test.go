@@ -16,16 +16,15 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// stutter has a way stall one in every three of traffic's searches, until stop is called.
+// stutter has a way stand still after every two of traffic's searches, until stop is called.
 func stutter(t *testing.T, w *way) (stop func()) {
 	const stall = 80 * time.Millisecond
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
 		time.Sleep(searchesApart / 2)
 		for wait.Sleep(ctx, 2*searchesApart) {
-			w.slowBy(stall)
-			time.Sleep(searchesApart)
-			w.slowBy(0)
+			w.standsUntil.Store(int64(clock() + stall))
+			time.Sleep(stall)
 		}
 	}()
 	return stop
