@@ -33,6 +33,28 @@ func TestAnOwnerThatWaitsForOneSlowPairKeepsItsRange(t *testing.T) {
 	})
 }
 
+func TestASlowPairGetsItsOwnerNeitherRacedNorBypassed(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		for i := range c.processes[60:62] {
+			c.processes[60+i].works.Store(int64(6 * leastLatePart))
+		}
+		searches := len(c.traffic(t, 2*time.Second))
+		require.EqualValues(t, searches*leastRange, c.gateways[0].calls.Load())
+		require.False(t, c.gateways[0].Bypasses("1"))
+	})
+}
+
+func TestAnOwnerWhoseCallsAreAllSlowIsBypassedThoughItAnswersPings(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		defer time.Sleep(2 * pingTimeout)
+		c := newWideCluster()
+		c.gateways[1].out.slowBy(3 * leastLatePart)
+		c.traffic(t, 500*time.Millisecond)
+		require.True(t, c.gateways[0].Bypasses("1"))
+	})
+}
+
 func TestAnOwnerThatLeavesOutOnePairNoLongerCountsAsFailed(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()

@@ -59,8 +59,11 @@ type owner struct {
 	waited, waitedAt atomic.Int64
 	// lastAnswer is the reading of clock at which a shard process last answered it, as of its last ping.
 	lastAnswer atomic.Int64
-	// twinless is what it last said of its slowest machine, and hop the time that its last part spent on the way there and back.
-	twinless, hop recent
+	// ranAt is a reading of clock at which it surely ran, and pingedAt that of the ping that is under way, if any.
+	ranAt    atomic.Int64
+	pingedAt atomic.Pointer[time.Duration]
+	// twinless is what it last said of its slowest machine, and leastDelay the shortest of its last part's delays, with the way there and back.
+	twinless, leastDelay recent
 	// bypassesThis is what it last said of this gateway.
 	bypassesThis atomic.Bool
 }
@@ -94,8 +97,12 @@ func (o *Owners) ownerAt(address string) *owner {
 	}
 	added := &owner{address: address, client: o.dial(address)}
 	added.askNothing = func(ctx context.Context) error {
+		began := clock()
+		added.pingedAt.Store(&began)
+		defer added.pingedAt.Store(nil)
 		state, err := added.client.Ping(ctx, &wire.Empty{})
 		if err == nil {
+			added.ranAt.Store(int64(began))
 			added.lastAnswer.Store(int64(clock() - microseconds(state.QuietUs)))
 			o.hearNoise(added, state.Noise)
 		}
@@ -351,7 +358,8 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			to.waitedAt.Store(int64(clock()))
 			o.noteHop(hop)
 			o.hearNoise(to, scans.Noise)
-			to.hop.set(hop)
+			to.ranAt.Store(int64(clock() - hop))
+			to.leastDelay.set(leastDelay(scans.Loads))
 			to.twinless.set(microseconds(scans.TwinlessUs))
 			o.surroundings.noteLines(scans.Loads, microseconds(scans.TwinlessUs))
 			o.hearOpinion(to, scans.Bypassed)

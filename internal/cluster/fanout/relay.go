@@ -24,6 +24,8 @@ const (
 	// In an overload every part is old, and a fixed pause would give each search a thousand timers.
 	reviewShare               = 6
 	soonestReview, lastReview = 5 * time.Millisecond, 25 * time.Millisecond
+	// An owner that answers a ping within promptPing is running, and the way to it is clear. That is a few round trips between busy machines.
+	promptPing = 10 * time.Millisecond
 	// savedRaces covers the parts that are in flight when an owner stalls.
 	savedRaces = 20
 	// trialTimeout is longer than any trial that passes.
@@ -34,7 +36,7 @@ const (
 //
 //   - Its owner answers for all of it.
 //   - Its owner fails, or leaves some shards out, and those are then asked directly.
-//   - Its owner is late, and the whole part is asked directly as well. This is a race. The owner
+//   - It is late, its owner may be the cause, and the whole part is asked directly as well. This is a race. The owner
 //     wins it only with a whole answer, and otherwise the direct answer is the part's.
 //
 // So no shard's scan is taken twice, which would double its work in the search's estimate of its cost.
@@ -95,19 +97,26 @@ func (r *relay[A]) isLate(o *owner) bool {
 	return lateAfter > 0 && now-r.began >= max(lateAfter, r.plan.lateFactor()*o.twinless.at(now))
 }
 
-// mayBeTheDelay is false for an owner that has twinless machines, if the way to it is quick and it answers pings. A part is then late
-// because one of those stands still. A race would ask that machine again, in a packet of its own, just when its line is longest.
-func (o *owner) mayBeTheDelay() bool {
+// mayBeTheDelay reports whether a late part may be late because of its owner, and pings the owner if that isn't known.
+//
+// Most late parts wait for a few slow processes. A race would ask those again, in packets of their own, just when their lines are
+// longest. If it won by luck, a sound owner would be bypassed, and the gateways that disagreed about that would send more packets still.
+func (r *relay[A]) mayBeTheDelay(o *owner, hadServed int64) bool {
 	now := clock()
-	return o.twinless.at(now) == 0 || o.hop.at(now) >= leastLatePart || o.read().unheard > 0
+	if o.leastDelay.at(now) >= leastLatePart {
+		return true
+	}
+	if now-time.Duration(o.ranAt.Load()) < leastLatePart {
+		return !r.isAtWork(o, hadServed)
+	}
+	o.ping()
+	pingedAt := o.pingedAt.Load()
+	return pingedAt != nil && now-*pingedAt >= promptPing
 }
 
-// pingDue returns how long a part waits in silence before its owner is pinged.
-func (o *owner) pingDue(now time.Duration) time.Duration {
-	if o.twinless.at(now) > 0 {
-		return leastLatePart
-	}
-	return pingAfter
+// isAtWork reports whether some process has answered an owner since the request began.
+func (r *relay[A]) isAtWork(o *owner, hadServed int64) bool {
+	return o.served.Load() != hadServed || time.Duration(o.lastAnswer.Load()) > r.began
 }
 
 // spendRace reports whether the budget allows a late part a race. On busy gateways many parts are a little late, and
@@ -173,7 +182,7 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 		if r.seemsLost(p.owner, hadServed) {
 			r.judge(p.owner, (*reputation).fail)
 		}
-		if r.isBypassed(p.owner) || r.isLate(p.owner) && p.owner.mayBeTheDelay() && r.spendRace() {
+		if r.isBypassed(p.owner) || r.isLate(p.owner) && r.mayBeTheDelay(p.owner, hadServed) && r.spendRace() {
 			return r.race(ctx, p, replies)
 		}
 		review.Reset(untilReview(clock()-r.began, time.Duration(r.lateAfter.Load())))
@@ -195,11 +204,10 @@ func untilReview(age, lateAfter time.Duration) time.Duration {
 // One that only waits for a slow pair isn't. Whoever took its range would wait for that pair too, and ask all the others again.
 func (r *relay[A]) seemsLost(o *owner, hadServed int64) bool {
 	now := clock()
-	if now-max(r.began, o.read().quietSince) >= o.pingDue(now) {
+	if now-max(r.began, o.read().quietSince) >= pingAfter {
 		o.ping()
 	}
-	isAtWork := o.served.Load() != hadServed || time.Duration(o.lastAnswer.Load()) > r.began
-	stuck := now-r.began >= r.lastChance && !isAtWork && r.anyEnded.Load()
+	stuck := now-r.began >= r.lastChance && !r.isAtWork(o, hadServed) && r.anyEnded.Load()
 	return stuck || o.judge(terms{patience: r.plan.patience}).ruling != ask
 }
 

@@ -3,6 +3,7 @@ package fanout
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/rpc/mux"
@@ -104,6 +105,14 @@ func addHop(loads *wire.Loads, hop time.Duration) {
 	}
 }
 
+// leastDelay returns what all calls of a part have waited. That is the owner's share, unless every process of its range is busy.
+func leastDelay(loads *wire.Loads) time.Duration {
+	if len(loads.GetDelaysUs()) == 0 {
+		return 0
+	}
+	return microseconds(slices.Min(loads.DelaysUs))
+}
+
 // Processes counts those that answered.
 func (f *Found) Processes() int { return len(f.Loads.GetHighPriorityWaitsUs()) }
 
@@ -151,7 +160,10 @@ func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, sh
 		found.addLate(s, verdict.Late)
 		found.twinless = s.twinlessLatency(shards)
 	}
-	s.surroundings.noteLines(found.Loads, found.twinless)
+	// What an owner has left out is a part too, and has the very processes whose lines are longest.
+	if p.isPart || len(parts) >= crowdingRoutes {
+		s.surroundings.noteLines(found.Loads, found.twinless)
+	}
 	return found, verdict
 }
 

@@ -117,12 +117,12 @@ func (s *surroundings) ping(peer *Peer) {
 	s.hearsUntil = clock() + hearingLasts
 }
 
-// noteLines takes a round's loads, and the latency of its slowest twinless machine, for which a ping is given twice as long.
+// noteLines takes a wide round's loads, and the latency of its slowest twinless machine, for which a ping is given twice as long.
 //
 // A process with full cores answers each gateway in bursts, and a ping waits in its line as any call does. Taken for gone, it would be hedged
 // without a budget, asked again by each search's gateway, and at last called missing. Most gateways hear of it only through its owner, so they can't tell which one it is.
 func (s *surroundings) noteLines(loads *wire.Loads, twinless time.Duration) {
-	if len(loads.GetHighPriorityWaitsUs()) < crowdingRoutes {
+	if len(loads.GetHighPriorityWaitsUs()) == 0 {
 		return
 	}
 	longest := max(2*twinless/waitsPerPing, microseconds(slices.Max(loads.HighPriorityWaitsUs)))

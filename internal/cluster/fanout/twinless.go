@@ -71,7 +71,7 @@ func (r *recent) blend(value time.Duration, window float64) {
 //
 //   - All of its processes leave their turns to twins on quicker machines, and get no hedges. See yields and lateAfterFor.
 //   - Its calls share fewer packets, each of which costs it about as much as a call. See twinlessGap.
-//   - No part is raced for being late on its account, and it may ignore a ping for longer. See relay.isLate, mayBeTheDelay and noteLines.
+//   - No part is raced for being late on its account, and it may ignore a ping for longer. See relay.isLate and noteLines.
 func isTwinless(replicas []candidate) bool {
 	inUse := 0
 	for _, c := range replicas {
