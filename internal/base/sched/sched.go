@@ -1,6 +1,6 @@
 // Package sched gives a shard process's brief requests priority over all its other work.
 //
-// A request has high priority until it has used its allowance, and then never waits here. All else (longer
+// A request has high priority until it has used its allowance, and waits meanwhile only for briefer ones: see brief.go. All else (longer
 // searches, heavy callers' steps, exports and upkeep) takes turns on the cores that high-priority work leaves
 // free, and gives a core up at its next Yield. So that nothing starves, it is owed a small part of the time, which grows as upkeep becomes urgent.
 package sched
@@ -79,6 +79,9 @@ type Scheduler struct {
 	// highPriority counts the requests at high priority. lastHigh has the last of those to begin, and the last of another owner.
 	highPriority int
 	lastHigh     [2]highPriorityRequest
+	// brief counts those of them that have had fewer than briefSteps. If others wait for those, briefEnded is closed when one ends.
+	brief      int
+	briefEnded chan struct{}
 	// running holds the turns that have a core.
 	running, waiting []*Turn
 	lanes            [laneCount]lane

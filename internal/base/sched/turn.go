@@ -17,6 +17,8 @@ type Job struct {
 	LowPriority bool
 	// Deadline, if set, ends its waits, so that it can answer with what it has.
 	Deadline time.Time
+	// OnLong, if set, is called once on the job's goroutine, when the job turns out not to be brief.
+	OnLong func()
 }
 
 // Turn is one job's dealings with the scheduler. It belongs to one goroutine.
@@ -26,6 +28,9 @@ type Turn struct {
 	job            Job
 	lane           Lane
 	isHighPriority bool
+	// steps counts its calls of Yield at high priority, and given is the time that it has lost there to brief requests.
+	steps int
+	given time.Duration
 	// resumed is when it last went back to work.
 	resumed time.Time
 	// urgencyNow is set for upkeep that may become urgent.
@@ -51,6 +56,7 @@ func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
 		t.lane = lowPriority
 	}
 	if job.LowPriority || job.Allowance == 0 {
+		t.announceLong()
 		t.awaitCore()
 		return t
 	}
@@ -59,13 +65,18 @@ func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.highPriority++
+	s.brief++
 	s.noteHighPriority(highPriorityRequest{job.Owner, now})
 	return t
 }
 
 // Yield is told all the work that the job has done, every 150 µs or so. It waits if the job must give up its core, and returns ctx's error.
 func (t *Turn) Yield(worked time.Duration) error {
+	if t.isHighPriority {
+		t.countStep(worked >= t.job.Allowance)
+	}
 	if t.isHighPriority && worked < t.job.Allowance {
+		t.letBriefRequestsPass()
 		return t.ctx.Err()
 	}
 	if !t.keepsCore() {
@@ -134,6 +145,7 @@ func (t *Turn) isBriefSearch() bool { return t.lane == pastAllowance && t.served
 // leave gives up the turn's high-priority place, on a core or in the queue. The caller holds the lock.
 func (t *Turn) leave() {
 	if t.isHighPriority {
+		t.endBrief()
 		t.isHighPriority = false
 		t.s.highPriority--
 	} else if t.owner != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -121,7 +122,7 @@ func stopTime(ctx context.Context, budget time.Duration) time.Time {
 func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
 	began := time.Now()
 	job := jobFor(req.View)
-	job.Allowance = allowanceOf(req)
+	job.Allowance, job.OnLong = allowanceOf(req), func() { mux.StandAside(ctx) }
 	job.Deadline = stopTime(ctx, time.Duration(req.BudgetMs)*time.Millisecond)
 	scans, err := n.scanAll(ctx, divide(req, int(n.Cores+0.5)), job)
 	if err != nil {

@@ -17,7 +17,7 @@ type line struct {
 	workers *workers.Pool
 
 	mu      sync.Mutex
-	waiting []func()
+	waiting []job
 	// served says that a goroutine will take what waits. Those of earlier rounds take no more.
 	served bool
 	round  int
@@ -25,8 +25,14 @@ type line struct {
 	timer *time.Timer
 }
 
+// job is told the round of the line that runs it, for passOn.
+type job func(round int)
+
+// noRound is that of a job which has a goroutine of its own.
+const noRound = -1
+
 // add never waits.
-func (l *line) add(job func()) {
+func (l *line) add(job job) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.served {
@@ -44,14 +50,14 @@ func (l *line) add(job func()) {
 	}
 }
 
-func (l *line) serve(first func(), round int) {
+func (l *line) serve(first job, round int) {
 	for job := first; job != nil; job = l.next(round) {
-		job()
+		job(round)
 	}
 }
 
 // next returns nil when the round is over.
-func (l *line) next(round int) func() {
+func (l *line) next(round int) job {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if round != l.round {
@@ -69,11 +75,25 @@ func (l *line) next(round int) func() {
 	return job
 }
 
+// passOn has another goroutine take what waits, or comes later, behind the job that a round is running.
+func (l *line) passOn(round int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if round != l.round {
+		return
+	}
+	l.round++
+	l.served = len(l.waiting) > 0
+	if next := l.round; l.served {
+		l.workers.Go(func() { l.serve(l.next(next), next) })
+	}
+}
+
 func (l *line) disband() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, job := range l.waiting {
-		l.workers.Go(job)
+		l.workers.Go(func() { job(noRound) })
 	}
 	l.waiting, l.served = nil, false
 	l.round++

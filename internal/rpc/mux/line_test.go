@@ -23,7 +23,7 @@ func TestJobsInALineTakeTurnsButWaitOnlyBriefly(t *testing.T) {
 			var jobs sync.WaitGroup
 			jobs.Add(len(lengths))
 			for i, length := range lengths {
-				l.add(func() {
+				l.add(func(int) {
 					defer jobs.Done()
 					began[i] = time.Since(came)
 					time.Sleep(length)
@@ -37,7 +37,7 @@ func TestJobsInALineTakeTurnsButWaitOnlyBriefly(t *testing.T) {
 			require.Equal(t, []time.Duration{0, ms, lineWait, lineWait}, starts(ms, time.Second, ms, ms))
 		}
 
-		l.add(func() { <-t.Context().Done() })
+		l.add(func(int) { <-t.Context().Done() })
 		require.Equal(t, []time.Duration{lineWait}, starts(ms))
 		require.Equal(t, []time.Duration{0, ms}, starts(ms, ms), "a job that is stuck holds up no later ones")
 	})

@@ -36,8 +36,9 @@ func (e *echo) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 type peer struct {
 	echo
 	*Client
-	down  atomic.Bool
-	dials atomic.Int32
+	server *Server
+	down   atomic.Bool
+	dials  atomic.Int32
 	// transfers counts its reads and writes that have ended.
 	transfers atomic.Int32
 	// A peer does nothing to its pipe while paused holds an open channel.
@@ -87,6 +88,7 @@ func withPeer(t *testing.T, test func(*testing.T, *peer)) {
 	synctest.Test(t, func(t *testing.T) {
 		p, server := &peer{echo: echo{work: func(context.Context) error { return nil }}}, NewServer(nil)
 		wire.RegisterShardsServer(server, &p.echo)
+		p.server = server
 		p.Client = NewClient(t.Context(), func(context.Context, func() bool) (io.ReadWriteCloser, error) {
 			p.dials.Add(1)
 			if p.down.Load() {
@@ -192,6 +194,44 @@ func TestAnAnswerWaitsOnlyBrieflyForASlowFellow(t *testing.T) {
 		require.Equal(t, groupWait, time.Since(sendAt))
 		require.NoError(t, <-slow)
 	})
+}
+
+func TestNoCallWaitsForAFellowThatStandsAside(t *testing.T) {
+	for slowPlace := range 3 {
+		withPeer(t, func(t *testing.T, p *peer) {
+			const untilAside = time.Millisecond
+			p.server.AnswerInTurn()
+			require.NoError(t, p.ping(t.Context()))
+			synctest.Wait() // A write that is still under way would take a held call along.
+			p.work = func(ctx context.Context) error {
+				if _, slow := ctx.Deadline(); slow {
+					time.Sleep(untilAside)
+					StandAside(ctx)
+					StandAside(ctx)
+					time.Sleep(500 * time.Millisecond)
+				}
+				return nil
+			}
+			sendAt := time.Now().Add(10 * time.Millisecond)
+			var answers []<-chan error
+			for place := range 3 {
+				ctx := t.Context()
+				if place == slowPlace {
+					ctx = within1s(t)
+				}
+				answers = append(answers, later(func() error { return p.ping(leavingAt(ctx, sendAt)) }))
+				synctest.Wait()
+			}
+			require.NoError(t, errors.Join(<-answers[(slowPlace+1)%3], <-answers[(slowPlace+2)%3]))
+			require.Equal(t, untilAside, time.Since(sendAt))
+
+			synctest.Wait()
+			sendAt = time.Now().Add(time.Millisecond / 2)
+			require.NoError(t, p.ping(leavingAt(t.Context(), sendAt)))
+			require.Zero(t, time.Since(sendAt), "nor does a later one")
+			require.NoError(t, <-answers[slowPlace])
+		})
+	}
 }
 
 func TestEachCallGetsItsOwnAnswerAmongAbandonedOnes(t *testing.T) {

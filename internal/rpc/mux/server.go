@@ -115,19 +115,20 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		ctx, cancel := within(timeout)
 		c.running[id] = cancel
 		nameEnd := requestPrefix + int(body[requestPrefix-1])
-		together := c.join(k)
-		job := func() {
+		own := &place{Context: ctx, caller: c, group: c.join(k)}
+		job := func(round int) {
 			defer cancel()
 			if isStale(timeout, time.Since(arrived)) {
-				c.finish(ctx, failure(id, context.DeadlineExceeded), together)
+				c.finish(own, failure(id, context.DeadlineExceeded))
 				return
 			}
-			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]), together)
+			own.round = round
+			c.finish(own, c.answer(own, id, body[requestPrefix:nameEnd], body[nameEnd:]))
 		}
 		if k == kindHeldRequest && c.inTurn {
 			c.line.add(job)
 		} else {
-			c.link.workers.Go(job)
+			c.link.workers.Go(func() { job(noRound) })
 		}
 	}
 }
@@ -188,13 +189,14 @@ func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) ou
 }
 
 // finish writes the answer on this goroutine, which has nothing else to do, and so wakes no other.
-func (c *caller) finish(ctx context.Context, answer outgoing, together *group) {
+func (c *caller) finish(own *place, answer outgoing) {
 	c.mu.Lock()
+	together := own.group
 	delete(c.running, answer.id)
 	together.running--
 	flush := false
 	switch {
-	case errors.Is(ctx.Err(), context.Canceled):
+	case errors.Is(own.Err(), context.Canceled):
 	case together.running > 0:
 		c.link.hold(answer, time.Now().Add(groupWait))
 	default:
