@@ -50,7 +50,7 @@ func (r *replica) mergeUrgency() float64 {
 	return float64(r.engine.Stats().Segments-calmSegments) / (urgentSegments - calmSegments)
 }
 
-// merge works until nothing is due.
+// merge works until nothing is due, and then has what it made, or what the replica was opened with, cached.
 func (r *replica) merge() {
 	defer r.freeMergers.Add(1)
 	ctx := sched.WithUrgency(r.life.ctx, r.mergeUrgency)
@@ -67,4 +67,5 @@ func (r *replica) merge() {
 			r.dropReplaced()
 		}
 	}
+	r.life.attempt("check", func() error { return r.engine.Folder.FillCache(ctx) })
 }

@@ -49,6 +49,24 @@ func (d *Folder) Warm(ctx context.Context) error {
 	})
 }
 
+// FillCache reads the shard's small files into the cache, if that has room for all of the process's files.
+func (d *Folder) FillCache(ctx context.Context) error {
+	return d.withCachedFiles(ctx, func(ctx context.Context, files []*disk.File) error {
+		for _, file := range files {
+			if !file.IsWorthFilling() {
+				continue
+			}
+			err := sched.Process.Sliced(ctx, sched.Merging, func(ctx context.Context) error {
+				return file.Fill(func() error { return sched.Pause(ctx) })
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 func (d *Folder) withCachedFiles(ctx context.Context, use func(context.Context, []*disk.File) error) error {
 	return d.state.call(ctx, func(ctx context.Context) error {
 		snap, err := d.state.snapshot()
