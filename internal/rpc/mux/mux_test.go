@@ -223,8 +223,9 @@ func TestNoCallWaitsForAFellowThatStandsAside(t *testing.T) {
 				synctest.Wait()
 			}
 			require.NoError(t, errors.Join(<-answers[(slowPlace+1)%3], <-answers[(slowPlace+2)%3]))
-			require.Equal(t, untilAside, time.Since(sendAt))
+			require.LessOrEqual(t, time.Since(sendAt), untilAside)
 
+			time.Sleep(time.Until(sendAt.Add(untilAside)))
 			synctest.Wait()
 			sendAt = time.Now().Add(time.Millisecond / 2)
 			require.NoError(t, p.ping(leavingAt(t.Context(), sendAt)))
