@@ -79,9 +79,12 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 	}
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
 	var status error
+	for _, path := range found.Hung {
+		status = fmt.Errorf("git hangs in %q, so any repositories inside that are left out", path)
+	}
 	closes := options.Public != nil && !p.public
 	if closes {
-		status = closeUnreached(cmd, c, found.Unreached)
+		status = cmp.Or(closeUnreached(cmd, c, found.Unreached), status)
 	}
 	found.PushAll(cmd.Context(), c, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
 		switch {

@@ -226,16 +226,16 @@ func (o *Org) ListingInterval(spent time.Duration) time.Duration {
 }
 
 // List returns every repository that the token has been able to see since the last listing began. One may still be
-// missed while it moves from one owner to another, so an absence needs a second listing.
+// missed while it moves from one owner to another, so an absence needs a second listing. An *UnlistedError comes with all the rest.
 func (o *Org) List(ctx context.Context) ([]Repo, error) {
 	repos, err := o.api.list(ctx)
-	if err != nil {
+	if _, isPartial := errors.AsType[*UnlistedError](err); err != nil && !isPartial {
 		return nil, o.failure("list "+o.String(), err)
 	}
 	if slices.ContainsFunc(repos, func(r Repo) bool { return r.ID == 0 || !strings.Contains(r.Path, "/") }) {
 		return nil, fmt.Errorf("%s lists a repository with no id or name; is it a %s host?", o, o.Kind)
 	}
-	return repos, nil
+	return repos, err
 }
 
 var errEndlessPages = errors.New("its pages don't come to an end")

@@ -58,11 +58,15 @@ func (a gitHubAPI) list(ctx context.Context) ([]Repo, error) {
 	if err != nil {
 		return nil, err
 	}
-	byOwner := make([][]Repo, len(owners))
+	byOwner, limited := make([][]Repo, len(owners)), make([]error, len(owners))
 	err = a.forEachOwner(ctx, owners, func(ctx context.Context, i int) error {
 		// Oldest first, so that a new repository doesn't shift the pages.
 		path := "orgs/" + url.PathEscape(owners[i]) + "/repos?type=all&sort=created&direction=asc"
 		listed, err := list[*github.Repository](ctx, a.polling(owners[i]), path)
+		if a.account.app != nil && errors.Is(err, ErrLimited) {
+			limited[i] = err
+			return nil
+		}
 		for _, r := range listed {
 			byOwner[i] = append(byOwner[i], fromGitHub(r))
 		}
@@ -71,7 +75,7 @@ func (a gitHubAPI) list(ctx context.Context) ([]Repo, error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(byOwner...), nil
+	return slices.Concat(byOwner...), unlistedAmong(owners, limited)
 }
 
 func (a gitHubAPI) get(ctx context.Context, path string) (Repo, error) {

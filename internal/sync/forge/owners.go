@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,38 @@ func (o *Org) forEachOwner(ctx context.Context, owners []string, read func(ctx c
 		})
 	}
 	return readers.Wait()
+}
+
+// UnlistedError comes with a listing that lacks some of a host's organisations, which have used up rate limits of their own.
+type UnlistedError struct {
+	owners []string
+	first  error
+}
+
+// unlistedAmong takes each organisation's failure, or nil. If all have failed, there is no listing, and the error is a plain one.
+func unlistedAmong(owners []string, failures []error) error {
+	unlisted := &UnlistedError{first: cmp.Or(failures...)}
+	for i, err := range failures {
+		if err != nil {
+			unlisted.owners = append(unlisted.owners, owners[i])
+		}
+	}
+	if len(unlisted.owners) == 0 || len(unlisted.owners) == len(owners) {
+		return unlisted.first
+	}
+	return unlisted
+}
+
+func (e *UnlistedError) Error() string {
+	return fmt.Sprintf("%d of the host's organisations can't be listed, such as %s: %v", len(e.owners), e.owners[0], e.first)
+}
+
+// Owners returns the names of those organisations. The error may be nil.
+func (e *UnlistedError) Owners() []string {
+	if e == nil {
+		return nil
+	}
+	return e.owners
 }
 
 // ownerReading is the survey of one organisation at GitHub. It counts only as a whole.

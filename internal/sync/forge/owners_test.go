@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/forge/forgetest"
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -146,7 +145,6 @@ func TestAGroupWhoseSeatsAreNotListedShutsNoOneOut(t *testing.T) {
 }
 
 func TestOneInstallationsLimitStopsNoOthersListing(t *testing.T) {
-	knownbug.Expect(t, "one installation's rate limit stops the listing of a whole host", "the others aren't listed")
 	synctest.Test(t, func(t *testing.T) {
 		e := forgetest.NewEnterprise(3, 10)
 		e.Trouble = func(w http.ResponseWriter, r *http.Request) bool {
@@ -157,8 +155,11 @@ func TestOneInstallationsLimitStopsNoOthersListing(t *testing.T) {
 			}
 			return isMeant
 		}
-		listed, _ := hostOfEnterprise(t, e, 0).orgs[0].List(new(Pacer).Context(t.Context()))
-		require.GreaterOrEqual(t, len(listed), 20, "the others aren't listed")
+		listed, err := hostOfEnterprise(t, e, 0).orgs[0].List(new(Pacer).Context(t.Context()))
+		require.Len(t, listed, 20)
+		var unlisted *UnlistedError
+		require.ErrorAs(t, err, &unlisted)
+		require.Equal(t, []string{"o1"}, unlisted.Owners())
 	})
 }
 

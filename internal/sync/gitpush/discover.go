@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -19,6 +20,8 @@ type Found struct {
 	Sources []*Source
 	// Repeats are the nested repositories that are no sources as such, since a link or a path that was given reaches them too.
 	Repeats []*Source
+	// Hung has the work trees that git didn't read in time, so that the repositories inside them are missing.
+	Hung []string
 	// Unreached is filled in only by DiscoverFor.
 	Unreached []Unreached
 	// searched are the paths that were given, and the links under them that lead to repositories.
@@ -65,7 +68,20 @@ func (f *Found) places() map[string]bool {
 // repository, one plain source for its other files. It goes by the disk alone, so every pusher finds the same.
 // It fails if two plain sources would share files.
 func Discover(ctx context.Context, paths []string) (Found, error) {
-	return discoverApart(ctx, paths, newNestedRepos(0))
+	return discoverWithin(ctx, paths, hangsAfter)
+}
+
+// hangsAfter is far longer than git takes to list the largest work trees from a cold disk.
+const hangsAfter = 2 * time.Minute
+
+// discoverWithin gives up on each work tree that git hasn't read in some time.
+func discoverWithin(ctx context.Context, paths []string, patience time.Duration) (Found, error) {
+	ctx, endGit := context.WithCancel(ctx)
+	defer endGit()
+	nested := newNestedRepos(patience)
+	found, err := discoverApart(ctx, paths, nested)
+	found.Hung = nested.unanswered()
+	return found, err
 }
 
 // discoverApart is discover, for paths that haven't been checked for overlap yet.

@@ -209,6 +209,22 @@ func TestAWorkTreeInWhichGitHangsHidesNoOtherRepository(t *testing.T) {
 	require.Equal(t, pushtest.Files{"c": "1"}, s.Files("src/new"))
 }
 
+func TestOneSearchGivesUpOnAWorkTreeInWhichGitHangs(t *testing.T) {
+	hung := pushtest.Init(t, filepath.Join(t.TempDir(), "src/hung"))
+	hung.Commit(pushtest.Files{"a": "1"})
+	require.NoError(t, os.Remove(hung.Join(".git/index")))
+	require.NoError(t, unix.Mkfifo(hung.Join(".git/index"), 0o600))
+	found, err := discoverWithin(t.Context(), []string{hung.Path}, time.Millisecond)
+	require.NoError(t, err)
+	require.Equal(t, []string{hung.Path}, found.Hung)
+	require.Empty(t, found.Notice(t.Context()))
+
+	s := pushtest.NewServer(t)
+	_, err = Push(t.Context(), s.Client, found.Sources[0], Options{})
+	require.NoError(t, err)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("src/hung"))
+}
+
 func TestACommitWhosePushHasFailedLaterDoesNotPassForANamedOne(t *testing.T) {
 	f, s, repo, upstream := followedClone(t)
 	f.Refs = Selecting(t, "", "*")

@@ -17,7 +17,7 @@ import (
 // nestedRepos finds the repositories inside work trees, and keeps the answers, since git reads the whole tree for them.
 // It is for one search at a time, but for expire.
 type nestedRepos struct {
-	// patience is how long a search waits for one work tree, or 0 for no limit. After that, git goes on in the
+	// patience is how long a search waits for one work tree. After that, git goes on in the
 	// background, and the work tree's last answer stands. So one in which git hangs hides no other repository.
 	patience time.Duration
 	byPath   map[string]*innerSearch
@@ -66,16 +66,23 @@ func (n *nestedRepos) inside(ctx context.Context, path string) []string {
 	answer := make(chan []string, 1)
 	go func() { answer <- reposInside(ctx, path) }()
 	search.generation = generation
-	var timeout <-chan time.Time
-	if n.patience > 0 {
-		timeout = time.After(n.patience)
-	}
 	select {
 	case search.repos = <-answer:
-	case <-timeout:
+	case <-time.After(n.patience):
 		search.answer = answer
 	}
 	return search.repos
+}
+
+// unanswered returns the work trees for which a search has stopped waiting, in order.
+func (n *nestedRepos) unanswered() (paths []string) {
+	for path, search := range n.byPath {
+		if search.answer != nil {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
 }
 
 // reposInside returns the outermost repositories to index inside a work tree.
@@ -182,8 +189,8 @@ func (f *Found) LeftOutRepos(ctx context.Context) (paths []string) {
 	}
 	goOn := visitRepos(ctx, f.hidden, isRepo, add)
 	for _, workTree := range f.workTrees {
-		if !goOn {
-			break
+		if !goOn || slices.Contains(f.Hung, workTree) {
+			continue
 		}
 		folders := innerRepos(ctx, workTree)
 		folders = append(folders, untracked(ctx, workTree, "--ignored", "--directory")...)

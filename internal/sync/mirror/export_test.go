@@ -3,6 +3,9 @@ package mirror
 import (
 	"context"
 	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
 )
 
 // AwaitJobs waits for the work that webhooks have started.
@@ -30,4 +33,21 @@ func (m *Mirror) AgeActivity(age time.Duration) {
 		t.record.activity.since = time.Now().Add(-age)
 		t.record.mu.Unlock()
 	}
+}
+
+// FetchForGrant runs the job that a grant of a repository waits for.
+func (m *Mirror) FetchForGrant(ctx context.Context, repo api.Repo) {
+	m.config.Permissions.Host = new(forge.Host) // Only then do jobs tell the grant of their end.
+	defer func() { m.config.Permissions.Host = nil }()
+	m.copier.fetchAgain(ctx, []api.Repo{repo})
+	m.AwaitJobs()
+}
+
+// ReleaseHeld runs each target's job as one that has waited for removals.
+func (m *Mirror) ReleaseHeld() {
+	for _, t := range m.plan.Load().targets {
+		m.checks.hold(t.record)
+	}
+	m.copier.releaseHeld(&rights{})
+	m.AwaitJobs()
 }

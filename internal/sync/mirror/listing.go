@@ -62,7 +62,7 @@ func listTargets(sources []*source) (all []target) {
 				continue
 			}
 			seen[id] = len(all)
-			t.from, t.isOld = s, s.err != nil
+			t.from, t.isOld = s, t.isOld || s.err != nil
 			all = append(all, t)
 		}
 	}

@@ -53,6 +53,14 @@ func (s *source) covers(place string) bool {
 	return folder != "" && strings.HasPrefix(strings.ToLower(place), strings.ToLower(folder))
 }
 
+// leavesOut reports a place whose organisation the last listing of a whole host couldn't read.
+func (s *source) leavesOut(place string) bool {
+	return slices.ContainsFunc(s.unlisted.Owners(), func(owner string) bool {
+		folder, _ := path.Split(placeOf(s.org.PageURL(owner + "/any")))
+		return len(place) > len(folder) && strings.EqualFold(place[:len(folder)], folder)
+	})
+}
+
 // anyRemote is one that an organisation could have. Its own URL may have no path, and so be none.
 func (s *source) anyRemote() remote {
 	r, _ := parseRemote(s.org.PageURL(s.org.Folder() + "any")) // An odd name gives one that matches nothing.
@@ -77,10 +85,7 @@ func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
 
 func readOrg(ctx context.Context, org *forge.Org) ([]target, error) {
 	began := time.Now()
-	repos, err := org.List(ctx)
-	if err != nil {
-		return nil, err
-	}
+	repos, listErr := org.List(ctx) // It may have some in spite of an error.
 	targets := make([]target, 0, len(repos))
 	for _, repo := range repos {
 		r, err := parseRemote(org.PageURL(repo.Path) + ".git")
@@ -90,7 +95,7 @@ func readOrg(ctx context.Context, org *forge.Org) ([]target, error) {
 		name := gitpush.Name(strings.Split(repo.Path, "/")...)
 		targets = append(targets, target{name: name, remote: r, listed: &listing{Repo: repo, org: org, name: name, began: began}})
 	}
-	return targets, nil
+	return targets, listErr
 }
 
 // skipped returns the targets that only the first of two listings has.

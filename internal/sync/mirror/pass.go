@@ -143,6 +143,9 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 		from.health.noteSource(doubt)
 		if doubt != nil {
 			m.fail("deleting nothing of "+from.label, doubt)
+		} else if from.unlisted != nil {
+			from.health.noteSource(from.unlisted)
+			m.fail("following only part of "+from.label, from.unlisted)
 		}
 		for _, f := range gone[from] {
 			jobs = append(jobs, job{record: f.target.record, name: f.known.Name, origin: f.known.Key, do: func(ctx context.Context) error {
@@ -157,8 +160,21 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 			}})
 		}
 	}
-	m.jobs.finish(jobs)
+	m.jobs.finish(append(jobs, m.watchUnlisted()...))
 }
+
+// watchUnlisted returns a job for each repository that seems to have left only since its organisation hasn't been listed yet.
+func (m *Mirror) watchUnlisted() (jobs []job) {
+	for _, t := range m.plan.Load().departed {
+		if t.isUnlisted() {
+			t.from.health.noteCheck(t.repo.Name, time.Time{}, t.from.unlisted)
+			jobs = append(jobs, job{record: t.record, name: t.repo.Name, do: func(ctx context.Context) error { return m.follow(ctx, t, watching) }})
+		}
+	}
+	return jobs
+}
+
+func (t target) isUnlisted() bool { return t.repo != nil && t.from.leavesOut(t.repo.Origin.Place) }
 
 // judgeSource returns the rules for the repositories that a source no longer lists, and why it isn't believed, if it isn't.
 func judgeSource(from *source, gone []facts, maxDelete int) ([]rule, error) {
@@ -184,6 +200,9 @@ func judgeSource(from *source, gone []facts, maxDelete int) ([]rule, error) {
 func (m *Mirror) goneBySource() map[*source][]facts {
 	gone := map[*source][]facts{}
 	for _, t := range m.plan.Load().departed {
+		if t.isUnlisted() {
+			continue
+		}
 		f := m.factsOf(t)
 		if f.isOrphan() && t.from.err == nil && !t.from.keepsAll() {
 			t.from.health.noteOrphan(f.repo)

@@ -287,11 +287,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	if err := c.revoke(ctx); err != nil {
 		return false, errors.Join(err, c.rights.doubt)
 	}
-	for _, held := range k.checks.narrowed(c.rights) {
-		if t, isListed := k.mirror.plan.Load().targetOf(held); isListed {
-			k.mirror.jobs.urge(k.mirror.syncJob(t))
-		}
-	}
+	k.releaseHeld(c.rights)
 	if c.rights.doubt != nil {
 		return false, c.rights.doubt
 	}
@@ -313,6 +309,15 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	}
 	k.config.Log.Info("permissions are copied", "accounts", len(c.rights.teams[api.RosterTeam]), "repos", len(c.rights.repos), "changes", c.changes.Load(), "took", took)
 	return true, errors.Join(c.rights.emptied, notGranted)
+}
+
+// releaseHeld runs again the jobs that have waited for a survey's removals. They leave the rate limit's reserve to later removals.
+func (k *copier) releaseHeld(surveyed *rights) {
+	for _, held := range k.checks.narrowed(surveyed) {
+		if t, isListed := k.mirror.plan.Load().targetOf(held); isListed {
+			k.mirror.jobs.urge(k.mirror.pollJob(t))
+		}
+	}
 }
 
 // sharedRoster returns the roster's sorted members, if other shares write it too.

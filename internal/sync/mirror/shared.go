@@ -66,7 +66,7 @@ func (s *source) noteSSHFolders(listed []target) {
 
 // wouldList reports whether the source is an organisation under whose path a remote lies, and whose newest listing is whole.
 func (s *source) wouldList(r remote) bool {
-	if s.err != nil {
+	if s.err != nil || s.unlisted != nil {
 		return false
 	}
 	for folder := range s.sshFolders {

@@ -44,6 +44,8 @@ type source struct {
 	// targets are from the last time that it could be read, and err is why it couldn't be the last time that was tried.
 	targets []target
 	err     error
+	// unlisted is set if targets has some organisations only as an earlier listing gave them, or not at all.
+	unlisted *forge.UnlistedError
 	// isLoaded says that its records have been read.
 	isLoaded bool
 	health   health
@@ -101,6 +103,16 @@ func newSource(ctx context.Context, arg string, config Config) (*source, error) 
 func (s *source) read() {
 	s.resolved, _ = filepath.EvalSymlinks(s.label) // A URL has none.
 	targets, err := s.list()
+	s.unlisted, _ = errors.AsType[*forge.UnlistedError](err)
+	if s.unlisted != nil {
+		err = nil
+		for _, t := range s.targets {
+			if s.leavesOut(t.remote.key()) {
+				t.isOld = true
+				targets = append(targets, t)
+			}
+		}
+	}
 	if err == nil && len(targets) == 0 && s.org == nil {
 		// An unmounted volume and a list that is being rewritten look like this too.
 		err = fmt.Errorf("%s holds no git repositories; to remove the last one from the index, use 'spur repo delete'", s.label)
@@ -149,6 +161,9 @@ func (s *source) readFolder(ctx context.Context, config Config) ([]target, error
 		if len(leftOut) > 0 {
 			config.Log.Warn("the repositories in hidden or ignored folders are left out; to mirror one, give its path", "such as", leftOut)
 		}
+	}
+	for _, path := range found.Hung {
+		config.Log.Warn("git hangs in a work tree, so any repositories inside that are left out", "path", path)
 	}
 	repeats := slices.Clone(found.Repeats)
 	for _, ways := range gitpush.ByPlace(found.Sources) {

@@ -164,7 +164,8 @@ func oldestOf(graph map[string]*node, base string) (oldest []string) {
 // Chain returns that of a commit's mainline. It needs all of those commits, and none of their files.
 func (m *Maker) Chain(ctx context.Context, commit string) (chain patch.Chain, _ error) {
 	args := []string{"--first-parent", "--reverse", "--timestamp", commit}
-	if err := revList(ctx, m.scratch, args, func(words []string) { chain = chain.Then(words[1]) }); err != nil {
+	err := revList(ctx, m.scratch, args, func(words []string) { chain = chain.Then(words[1]) })
+	if err != nil {
 		return chain, m.explain(ctx, err)
 	}
 	return chain, nil

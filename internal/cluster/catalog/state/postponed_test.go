@@ -179,3 +179,14 @@ func TestAFindingsRefilingWaitsForRoomAsAnyOtherDoes(t *testing.T) {
 	h.write(roomFor(0), changeRepo(&wire.SetRepo{Name: "o/r", Findings: []*wire.Finding{{Commit: "c1", Lost: true}}}))
 	require.True(t, h.lastChanges()[0].Postponed)
 }
+
+func TestAPushThatEndsAWithholdingRefilesOnlyWithRoom(t *testing.T) {
+	for room, isPostponed := range map[uint64]bool{0: true, 1 << 40: false} {
+		h := withFiles(t, 1000)
+		h.write(roomFor(1<<40), changeRepo(&wire.SetRepo{Name: "o/r", Findings: []*wire.Finding{{Commit: "c1", Lost: true}}}))
+		h.refile()
+		require.Empty(t, h.refilingRepos())
+		h.write(roomFor(room), h.fromSource("o/r", "c2", byOrigin))
+		require.Equal(t, isPostponed, h.lastChanges()[0].Postponed)
+	}
+}
