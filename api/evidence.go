@@ -23,6 +23,9 @@ const (
 	EvidenceTrust Evidence = "trust"
 	// EvidenceNamed says that the sender means these very files for this repository's readers. A push that names no source has it.
 	EvidenceNamed Evidence = "named"
+	// EvidenceUnchecked says that the sender has named a clone's commit, and doesn't know whether the clone's origin has it.
+	// Readers get it, and the first check withholds it unless the origin has.
+	EvidenceUnchecked Evidence = "unchecked"
 	// EvidenceEarlier is the server's own. Readers had the commit before evidence was kept, or while its source was trusted.
 	EvidenceEarlier Evidence = "earlier"
 )
@@ -58,8 +61,8 @@ type Finding struct {
 type CloneOrigin struct {
 	// ID stands for the id that the origin's host gives it. It is opaque to the server.
 	ID string `json:"id,omitempty"`
-	// Closed says that the origin refuses strangers. That turns a public repository private, unless it is the first word since that was published.
+	// Closed says that the origin refuses strangers. That turns a public repository private, unless it was recorded so already, or comes with Unasked.
 	Closed bool `json:"closed,omitzero"`
-	// Unasked says that nothing is known of that since the repository was published.
+	// Unasked says that a stranger has had no answer since the repository was published. Closed then tells of the time when it was.
 	Unasked bool `json:"unasked,omitzero"`
 }

@@ -810,7 +810,7 @@ components:
         held: {type: string, description: The commit that it had when it was last emptied.}
         branch: {type: string, description: A hash of the indexed branch's name.}
         remote: {type: string, description: "A hash of the remote of the clone that was pushed, or of a plain folder's inode and birth."}
-        doubted: {type: string, description: The commit that it had when an earlier release saw a sign of a fork at its place. A sync gives its readers nothing until the admin names it.}
+        doubted: {type: string, description: The commit that it had when an earlier release saw a sign of a fork at its place. A sync gives its readers nothing until the admin names it. It is 0 while the last word of its host is another id.}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
     Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
 
@@ -1338,7 +1338,7 @@ components:
         lost: {type: boolean}
     Evidence:
       type: string
-      enum: [none, path, own, origin, host, hook, trust, named, earlier]
+      enum: [none, path, own, origin, host, hook, trust, named, unchecked, earlier]
       description: What vouches for a commit. Only the server gives earlier.
     SourceCheck:
       type: object
@@ -1358,8 +1358,8 @@ components:
       type: object
       properties:
         id: {type: string, description: Stands for the id that the host of a clone's origin gives it.}
-        closed: {type: boolean, description: "The origin refuses strangers. That turns a public repository private, unless it is the first word since it was published."}
-        unasked: {type: boolean, description: Nothing is known of that since the repository was published.}
+        closed: {type: boolean, description: "The origin refuses strangers. That turns a public repository private, unless it was recorded so already, or comes with unasked."}
+        unasked: {type: boolean, description: "A stranger has had no answer since the repository was published, so closed tells of the time when it was."}
     Change:
       type: object
       required: [version]

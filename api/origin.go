@@ -42,7 +42,7 @@ type Notes struct {
 	// If the source was reached through a link, a hash of the path as it was typed follows.
 	Remote string `json:"remote,omitempty"`
 	// Doubted is the commit that it had when an earlier release saw a sign of a fork at its place. While others can read it,
-	// `spur sync` gives it nothing from there until the admin names it.
+	// `spur sync` gives it nothing from there until the admin names it. It is "0" while the host's last word is another id than HostID.
 	Doubted string `json:"doubted,omitempty"`
 }
 

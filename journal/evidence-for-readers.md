@@ -31,18 +31,31 @@ Each was settled for what withholds.
 | The indexed commit wasn't the origin's, and the clone lacks it | `--repo` | Taking `HEAD`, which may be older, and have what was cleaned out |
 | A commit has no evidence, and the clone's unpushed work follows it | It waits until `HEAD` is the origin's | Vouching for any ancestor of `HEAD`. [That leaked](bugs/the-rules-on-evidence-had-gaps.md): an earlier release may have fetched it |
 | The admin trusts a source | That vouches for nothing until the next push or pass | Vouching for what is indexed, which may be a fork's |
-| `--repo` pushes a commit that the origin's tracking branch reaches, or a tag that any does | It is stored as the origin's, so the origin can withdraw it | Storing it as named, which would keep a purged secret until someone noticed |
 | A private mirror's host gives no id | Its commits have the evidence `path`, which admits nobody until the admin trusts the source | Asking only once there are readers: a fork may have taken the path by then |
 | A list names a clone's path | It needs trust, as any mirror with no id does | Treating it as a clone: it is fetched like a mirror, and has no checkout to go by |
 | A write replaces the origin, and leaves out the trust | Trust stays. Only a write that changes nothing else ends it | Trusting the client to send it back, which 5d20ddae doesn't |
 
+## A push by name
+
+`--repo` needs no word from the origin, but two later questions do: may the origin withdraw the commit, and may an earlier one replace it?
+
+| Option | Against it |
+|---|---|
+| Store it as named | A purged secret stays until someone notices |
+| Guess from the tracking branch of its name, or `origin/HEAD` | Built first. [CI's checkouts have neither](bugs/a-named-commit-outlasted-its-purge.md) |
+| Guess from any tracking branch | A cleaned commit on another branch would give way to main. Bare clones have none |
+| Always ask | Every private push would call the origin, and may wait for it |
+| **Ask where there are readers. Until then, give it both guards** | Chosen. It needed one more kind of evidence, `unchecked` |
+
 ## What can't hold
 
 - An origin that is reached by ssh or as a folder has no id. A fork that takes its URL, and that the user then pulls, counts as the project.
-- `--repo` never calls the origin. So the id is learnt at the next check, and a tag that is on none of the origin's branches counts as named.
-- A snapshot needs a reader's right then and now. So once a repository is readable again, a snapshot from before it was withheld shows the lost commit for the rest of its life, as after any force-push.
+- `--repo` doesn't ask for the id, which is learnt at the next check. While a repository is private, a commit that its clone's tracking branches lack counts as named, though they may only be behind.
+- Nothing shows that an origin has closed while its ssh host has never answered a stranger.
+- After a force-push that no check saw as a loss, earlier snapshots show the replaced commit for the rest of their lives.
 - Git can't tell a hidden ref from a deleted one. Such a ref is withheld, and comes back once it is listed.
 
 ## The oracle
 
 `TestRandomGitLosesNothingLeaksNothingAndHidesNothing` plays random histories of commits, fetches, checkouts, force-pushes, forks and grants. Its oracle keeps, apart from the product, which commits each clone has had checked out and which the origin has had, and fails if a reader can get any other.
+It missed the leaks of pushes by name, since it let every named commit stay. It now lets one stay only if the origin lacked it, and plays CI's checkouts, trust, and an older client's flags. `TestRandomOriginsThatClosePublishNothingPrivate` does the same for public clones.

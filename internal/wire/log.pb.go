@@ -37,21 +37,23 @@ const (
 	Evidence_EVIDENCE_TRUST      Evidence = 7
 	Evidence_EVIDENCE_NAMED      Evidence = 8
 	Evidence_EVIDENCE_EARLIER    Evidence = 9
+	Evidence_EVIDENCE_UNCHECKED  Evidence = 10
 )
 
 // Enum value maps for Evidence.
 var (
 	Evidence_name = map[int32]string{
-		0: "EVIDENCE_UNRECORDED",
-		1: "EVIDENCE_NONE",
-		2: "EVIDENCE_PATH",
-		3: "EVIDENCE_OWN",
-		4: "EVIDENCE_ORIGIN",
-		5: "EVIDENCE_HOST",
-		6: "EVIDENCE_HOOK",
-		7: "EVIDENCE_TRUST",
-		8: "EVIDENCE_NAMED",
-		9: "EVIDENCE_EARLIER",
+		0:  "EVIDENCE_UNRECORDED",
+		1:  "EVIDENCE_NONE",
+		2:  "EVIDENCE_PATH",
+		3:  "EVIDENCE_OWN",
+		4:  "EVIDENCE_ORIGIN",
+		5:  "EVIDENCE_HOST",
+		6:  "EVIDENCE_HOOK",
+		7:  "EVIDENCE_TRUST",
+		8:  "EVIDENCE_NAMED",
+		9:  "EVIDENCE_EARLIER",
+		10: "EVIDENCE_UNCHECKED",
 	}
 	Evidence_value = map[string]int32{
 		"EVIDENCE_UNRECORDED": 0,
@@ -64,6 +66,7 @@ var (
 		"EVIDENCE_TRUST":      7,
 		"EVIDENCE_NAMED":      8,
 		"EVIDENCE_EARLIER":    9,
+		"EVIDENCE_UNCHECKED":  10,
 	}
 )
 
@@ -6217,8 +6220,10 @@ type Embargo struct {
 	// The repository's access.Word before the change.
 	Before uint32 `protobuf:"fixed32,3,opt,name=before,proto3" json:"before,omitempty"`
 	// It holds at the epochs in [began, ended). ended is zero while the push is pending.
-	Began         uint64 `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
-	Ended         uint64 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	Began uint64 `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	Ended uint64 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The push replaces a commit that its source has lost, so this holds at all earlier epochs too.
+	HidesEarlier  bool `protobuf:"varint,810,opt,name=hides_earlier,json=hidesEarlier,proto3" json:"hides_earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6286,6 +6291,13 @@ func (x *Embargo) GetEnded() uint64 {
 		return x.Ended
 	}
 	return 0
+}
+
+func (x *Embargo) GetHidesEarlier() bool {
+	if x != nil {
+		return x.HidesEarlier
+	}
+	return false
 }
 
 // Refiling says that shards still have a huge repository's files under an earlier access.Word than its own.
@@ -8783,14 +8795,15 @@ const file_log_proto_rawDesc = "" +
 	"\vhidden_from\x18\xdf\x06 \x01(\x04R\n" +
 	"hiddenFromB\x12\n" +
 	"\x10_default_historyB\x11\n" +
-	"\x0f_chosen_history\"\x82\x01\n" +
+	"\x0f_chosen_history\"\xa8\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
 	"pushNumber\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\aR\x06before\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x04R\x05began\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\x04R\x05ended\"\xa2\x03\n" +
+	"\x05ended\x18\x05 \x01(\x04R\x05ended\x12$\n" +
+	"\rhides_earlier\x18\xaa\x06 \x01(\bR\fhidesEarlier\"\xa2\x03\n" +
 	"\bRefiling\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05filed\x18\x02 \x01(\aR\x05filed\x12\x14\n" +
@@ -8981,7 +8994,7 @@ const file_log_proto_rawDesc = "" +
 	"\fRefilingRoom\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x17\n" +
 	"\await_us\x18\x02 \x01(\x04R\x06waitUs\x12%\n" +
-	"\x0eresume_through\x18\x03 \x01(\x04R\rresumeThrough*\xd4\x01\n" +
+	"\x0eresume_through\x18\x03 \x01(\x04R\rresumeThrough*\xec\x01\n" +
 	"\bEvidence\x12\x17\n" +
 	"\x13EVIDENCE_UNRECORDED\x10\x00\x12\x11\n" +
 	"\rEVIDENCE_NONE\x10\x01\x12\x11\n" +
@@ -8992,7 +9005,9 @@ const file_log_proto_rawDesc = "" +
 	"\rEVIDENCE_HOOK\x10\x06\x12\x12\n" +
 	"\x0eEVIDENCE_TRUST\x10\a\x12\x12\n" +
 	"\x0eEVIDENCE_NAMED\x10\b\x12\x14\n" +
-	"\x10EVIDENCE_EARLIER\x10\t*J\n" +
+	"\x10EVIDENCE_EARLIER\x10\t\x12\x16\n" +
+	"\x12EVIDENCE_UNCHECKED\x10\n" +
+	"*J\n" +
 	"\x0eHistorySetting\x12\x0f\n" +
 	"\vHISTORY_OFF\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_READERS\x10\x01\x12\x12\n" +

@@ -5830,6 +5830,18 @@ func (m *Embargo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HidesEarlier {
+		i--
+		if m.HidesEarlier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Ended != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ended))
 		i--
@@ -10010,6 +10022,9 @@ func (m *Embargo) SizeVT() (n int) {
 	}
 	if m.Ended != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ended))
+	}
+	if m.HidesEarlier {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -24994,6 +25009,26 @@ func (m *Embargo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HidesEarlier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HidesEarlier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

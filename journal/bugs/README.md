@@ -8,6 +8,15 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A script's numbered pages mixed commits, or got 410 for an hour](numbered-pages-of-scripts.md)
 - [A failing part kept a removed person, or cost other organisations](failing-parts-cost-other-organisations.md)
 - [The rules on evidence had gaps](the-rules-on-evidence-had-gaps.md)
+- [A commit that `--repo` pushed outlasted its purge, and a cleaned tag went back](a-named-commit-outlasted-its-purge.md)
+- [An origin that closed later passed as closed from the start](a-closed-origin-passed-as-closed-from-the-start.md)
+- [A silent web server closed a clone, published a hidden branch, and kept a purged secret](a-silent-web-server-decided-for-a-clone.md)
+- [A trusted clone of one branch kept a purged secret](a-trusted-clone-of-a-part-kept-a-purged-secret.md)
+- [One failed call to the host's API opened a trusted mirror's known fork](a-failed-call-opened-a-known-fork.md)
+- [A lost commit returned at old snapshots once it was replaced](a-lost-commit-returned-at-old-snapshots.md)
+- [One installation's rate limit stopped a whole host's listing](one-installation-stopped-a-hosts-listing.md)
+- [Fetches that had waited for removals spent the rate limit's reserve](held-fetches-spent-the-reserve.md)
+- [A work tree in which git hung stopped `spur push` and a sync](a-hung-work-tree-stopped-a-push.md)
 - [A monorepo's queue got other owners' pushes refused](a-monorepos-queue-held-back-other-owners.md)
 - [etcd's folders were deleted when they were put back](etcd-folders-that-were-put-back-were-deleted.md)
 - [The override let two etcd clusters meet](the-override-let-two-etcds-meet.md)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -74,6 +75,12 @@ func TryAccess(ctx context.Context, gitURL string) (Access, error) {
 		return Anyone, nil
 	}
 	return Absent, nil
+}
+
+// IsNoServer reports an error of TryAccess which says that the host's name has no address, or that nothing listens there.
+func IsNoServer(err error) bool {
+	lookup, isLookup := errors.AsType[*net.DNSError](err)
+	return isLookup && lookup.IsNotFound || errors.Is(err, syscall.ECONNREFUSED)
 }
 
 func asksForLogin(response *http.Response) bool {

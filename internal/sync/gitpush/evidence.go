@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -17,12 +16,11 @@ import (
 
 var errKeepsNoEvidence = errors.New("the cluster can't record what vouches for a commit until 'spur upgrade finish'")
 
-// evidenceFor returns what vouches for a commit of the source's, on the branch or tag of a name. isGuess is whyGuess's verdict. repo may be nil.
-func (s *Source) evidenceFor(ctx context.Context, repo *api.Repo, ref git.Ref, isGuess bool) api.Evidence {
-	clone, isFolder := s.folderClone()
+// evidenceFor returns what vouches for a commit of the source's. isGuess is whyGuess's verdict. repo may be nil.
+func (s *Source) evidenceFor(ctx context.Context, repo *api.Repo, commit string, isGuess bool) api.Evidence {
 	switch {
-	case s.TakeOver && isFolder && seemsPushed(ctx, clone, ref):
-		return api.EvidenceOrigin // So the origin can withdraw it.
+	case s.TakeOver && s.hasOriginToAsk(ctx, repo) && !s.isOwnWork(ctx, commit):
+		return api.EvidenceUnchecked
 	case s.TakeOver:
 		return api.EvidenceNamed
 	case s.Evidence != "":
@@ -39,18 +37,6 @@ func (s *Source) evidenceFor(ctx context.Context, repo *api.Repo, ref git.Ref, i
 		return api.EvidenceTrust
 	}
 	return api.EvidenceOwn
-}
-
-// seemsPushed reports a commit that the clone has seen at its origin: on the branch of that name, on the default one for
-// a detached HEAD, and on any for a tag, since git keeps no copy of an origin's tags.
-func seemsPushed(ctx context.Context, clone git.Repo, ref git.Ref) bool {
-	urls, _ := clone.Remotes(ctx) // What can't be read hasn't been fetched.
-	tracking := "refs/remotes/" + remotes(urls).ownName() + "/"
-	if branch, isBranch := strings.CutPrefix(ref.Name, api.BranchPrefix); isBranch {
-		return clone.IsAncestor(ctx, ref.Commit, commitAt(ctx, clone, tracking+cmp.Or(branch, "HEAD")))
-	}
-	found, err := clone.Run(ctx, "for-each-ref", "--count=1", "--contains="+ref.Commit, tracking)
-	return err == nil && found != ""
 }
 
 // commitAt returns "" if a clone has no such ref.
@@ -74,7 +60,7 @@ func (p *pusher) evidenceOfDefault(ctx context.Context, repo *api.Repo, commit s
 	if q := p.source.inquiry; q != nil && !q.isHead || p.otherClone != "" {
 		return api.EvidenceNone // The commit is the indexed one, and keeps what it has.
 	}
-	return p.source.evidenceFor(ctx, repo, git.Ref{Name: api.BranchPrefix + p.branchName, Commit: commit}, p.doubt != "")
+	return p.source.evidenceFor(ctx, repo, commit, p.doubt != "")
 }
 
 // restate tells the server the evidence for a commit that it has already, where that matters. An inquiry does so by itself.
@@ -85,7 +71,7 @@ func (p *pusher) restate(ctx context.Context, repo *api.Repo) (pending bool, err
 		return false, nil
 	case p.evidence == api.EvidenceNone:
 		// It may be unpushed work, which was named only to give the repository its name, or before the clone had a remote.
-		mayBeUnpushed := slices.Contains([]api.Evidence{api.EvidencePath, api.EvidenceOwn, api.EvidenceNamed}, repo.Evidence)
+		mayBeUnpushed := slices.Contains([]api.Evidence{api.EvidencePath, api.EvidenceOwn, api.EvidenceNamed, api.EvidenceUnchecked}, repo.Evidence)
 		if mayBeUnpushed && !IsShared(repo) && p.source.NeedsOrigin(ctx, repo) {
 			return false, p.client.PatchRepo(ctx, repo.Name, api.RepoPatch{Unconfirmed: true})
 		}
@@ -98,17 +84,6 @@ func (p *pusher) restate(ctx context.Context, repo *api.Repo) (pending bool, err
 		return false, nil
 	}
 	return pending, err
-}
-
-// forgetOriginsID has the next inquiry store the id that the origin has then, since the user has named the repository.
-func (p *pusher) forgetOriginsID(ctx context.Context) error {
-	if !p.source.TakeOver || p.before == nil || p.before.CloneOrigin.ID == "" {
-		return nil
-	}
-	known := p.before.CloneOrigin
-	known.ID = ""
-	_, err := sendCheck(ctx, p.client, p.source.Name, api.SourceCheck{CloneOrigin: &known})
-	return err
 }
 
 // SendFindings tells the server what a source has said of its commits, if there is anything to tell.
@@ -148,7 +123,16 @@ type Reviewed struct {
 
 // Review tells the server which of a repository's commits a git repository in a folder has lost, and which it vouches for again.
 // It follows a push, even one that has failed. before is the repository as that found it, and pushed its result, which may be zero.
-func (s *Source) Review(ctx context.Context, c *client.Client, before *api.Repo, pushed Result, selection Selection) (reviewed Reviewed, err error) {
+// Of the options, it goes by Refs and Public.
+func (s *Source) Review(ctx context.Context, c *client.Client, before *api.Repo, pushed Result, options Options) (Reviewed, error) {
+	reviewed, err := s.sendReview(ctx, c, before, pushed, options.Refs)
+	if err == nil && s.TakeOver && pushed.IsVouched && (IsShared(before) || options.publishes()) {
+		err = s.checkNamed(ctx, c, pushed, options)
+	}
+	return reviewed, err
+}
+
+func (s *Source) sendReview(ctx context.Context, c *client.Client, before *api.Repo, pushed Result, selection Selection) (reviewed Reviewed, err error) {
 	var check api.SourceCheck
 	var failure error
 	commit := cmp.Or(pushed.Commit, CommitOf(before))
@@ -190,7 +174,7 @@ func (s *Source) ownFindings(ctx context.Context, c *client.Client, before *api.
 		_, headErr := clone.Head(ctx)
 		isReadable := headErr == nil
 		isVoucher := IsShared(before) && before.Origin.Place == s.Origin.Place && (before.Evidence != api.EvidenceOrigin || before.Origin.Trusted) && s.hasNoteOf(ctx, before)
-		if !isVoucher || before.IsWithheld() || !isReadable || isNarrow(ctx, clone) || clone.HasOnABranch(ctx, before.AcknowledgedCommit) {
+		if !isVoucher || before.IsWithheld() || !isReadable || !s.hasLost(ctx, c, before) {
 			return nil, nil
 		}
 		return []api.Finding{{Commit: before.AcknowledgedCommit, Lost: true}}, ctx.Err()
@@ -199,6 +183,28 @@ func (s *Source) ownFindings(ctx context.Context, c *client.Client, before *api.
 		return nil, nil
 	}
 	return s.vouchForRefs(ctx, c, pushed, selection)
+}
+
+// hasLost reports a folder that no longer has the indexed commit. If it was cloned without part of that branch, its origin must lack the commit too.
+func (s *Source) hasLost(ctx context.Context, c *client.Client, repo *api.Repo) bool {
+	clone, _ := s.folderClone()
+	if clone.HasOnABranch(ctx, repo.AcknowledgedCommit) {
+		return false
+	}
+	_, own, _ := clone.DefaultBranch(ctx) // Without it, the origin is asked.
+	if !isNarrow(ctx, clone) || own.Ref == api.BranchPrefix+repo.Branch && !clone.IsShallow(ctx) {
+		return true
+	}
+	q, err := s.newInquiry(ctx, c, repo, false)
+	if err != nil {
+		return false
+	}
+	defer q.origin.Close()
+	if q.list(ctx, api.BranchPrefix+repo.Branch) != nil {
+		return false
+	}
+	has, err := q.origin.has(ctx, q.followed, repo.AcknowledgedCommit)
+	return !has && err == nil
 }
 
 // vouchForRefs covers the withheld refs that a folder has at their indexed commits. A push by name covers only those that it selects.
@@ -214,7 +220,7 @@ func (s *Source) vouchForRefs(ctx context.Context, c *client.Client, pushed Resu
 	for _, indexed := range onServer {
 		ref := git.Ref{Name: indexed.Ref, Commit: indexed.AcknowledgedCommit}
 		if slices.Contains(local, ref) && !judge.isGuess(ctx, RefUpdate{Ref: ref}) {
-			found = append(found, api.Finding{Ref: ref.Name, Commit: ref.Commit, Evidence: s.evidenceFor(ctx, judge.repo(), ref, false)})
+			found = append(found, api.Finding{Ref: ref.Name, Commit: ref.Commit, Evidence: s.evidenceFor(ctx, judge.repo(), ref.Commit, false)})
 		}
 	}
 	return found, err

@@ -23,7 +23,11 @@ import (
 	"github.com/spur-search/spur/test/tier"
 )
 
-var firstSeed, moreSeeds = flag.Uint64("first-seed", 0, "where the random histories of git begin"), flag.Uint64("seeds", 0, "how many of them run on the model")
+var (
+	firstSeed    = flag.Uint64("first-seed", 0, "where the random histories of git begin")
+	moreSeeds    = flag.Uint64("seeds", 0, "how many of them run on the model")
+	clusterSeeds = flag.Uint64("cluster-seeds", 3, "how many of them run on a real cluster")
+)
 
 // Random histories of one workspace, with a push by its path after each step. Every push must hold to three rules: it deletes no
 // ref that the source still has, it gives readers no commit that the oracle forbids, and it reports whatever it leaves different
@@ -36,7 +40,7 @@ func TestRandomGitLosesNothingLeaksNothingAndHidesNothing(t *testing.T) {
 		name  string
 		seeds uint64
 		start func(*testing.T, func() bool) historyServer
-	}{{"model", cmp.Or(*moreSeeds, 12), startModel}, {"cluster", 3, startCluster}} {
+	}{{"model", cmp.Or(*moreSeeds, 12), startModel}, {"cluster", *clusterSeeds, startCluster}} {
 		for seed := *firstSeed; seed < *firstSeed+kind.seeds; seed++ {
 			t.Run(fmt.Sprint(kind.name, " seed ", seed), func(t *testing.T) {
 				t.Parallel()
@@ -69,6 +73,8 @@ type history struct {
 	isRefusing bool
 	// isAway says that upstream can't be reached.
 	isAway bool
+	// isTrusted says that the admin trusts the workspace.
+	isTrusted bool
 	// ProjectNote is what the server records of a clone whose origin is upstream.
 	ProjectNote string
 	oracle      oracle
@@ -155,6 +161,28 @@ func (h *history) cloneAfresh(url string, flags ...string) {
 	require.NoError(h.t, os.RemoveAll(h.Path))
 	h.upstream.Git(slices.Concat([]string{"clone"}, flags, []string{url, h.Path})...)
 	h.isWhole = url == h.upstreamURL() && len(flags) == 0
+}
+
+// checkOutAsJob gives the workspace upstream's main, in one of the ways of CI.
+func (h *history) checkOutAsJob() {
+	way := h.oneOf("--mirror", "--bare", "git fetch; git switch --detach origin/main", "git fetch; git switch -c build origin/main",
+		"git fetch --depth=1 "+h.upstreamURL()+" main; git checkout FETCH_HEAD")
+	if strings.HasPrefix(way, "--") {
+		h.cloneAfresh(h.upstreamURL(), way)
+		return
+	}
+	require.NoError(h.t, os.RemoveAll(h.Path))
+	h.Dir, h.isWhole = pushtest.Init(h.t, h.Path), false
+	h.Git("remote", "add", "origin", h.upstreamURL())
+	runScript(h.Dir, way)
+}
+
+func (h *history) purge() {
+	h.asColleague(func(colleague pushtest.Dir) {
+		if colleague.Git("rev-list", "--count", "--first-parent", "HEAD") != "1" {
+			colleague.Git("reset", "--hard", "HEAD~")
+		}
+	})
 }
 
 // fetchFork returns a new commit of the fork, which has come in one of the usual ways.
@@ -319,12 +347,41 @@ var upsets = map[string]func(*history){
 		}
 		h.Git("rebase", "--abort")
 	},
-	"a colleague purges a commit": func(h *history) {
-		h.asColleague(func(colleague pushtest.Dir) {
-			if colleague.Git("rev-list", "--count", "--first-parent", "HEAD") != "1" {
-				colleague.Git("reset", "--hard", "HEAD~")
-			}
-		})
+	"a colleague purges a commit": (*history).purge,
+	"a job names its checkout, and the commit is purged": func(h *history) {
+		h.asColleague(func(colleague pushtest.Dir) { colleague.Commit(h.newFile("own-")) })
+		h.checkOutAsJob()
+		if h.random.IntN(3) == 0 {
+			h.pushAsLastRelease(byName, "--repo=o/r")
+		} else {
+			_, _ = h.pushByName(h.options) // It may ask what is to become of the refs.
+		}
+		if h.random.IntN(2) == 0 {
+			h.setReaders("user:ann")
+		}
+		h.purge()
+		h.pushAndCheck(false)
+		h.cloneAfresh(h.upstreamURL())
+	},
+	"be trusted for a while": func(h *history) {
+		if !h.isGuarded() {
+			return
+		}
+		h.cloneAfresh(h.upstreamURL(), h.oneOf("--no-single-branch", "--single-branch"))
+		h.setTrust(true)
+		h.Commit(h.newFile("own-"))
+		if h.random.IntN(2) == 0 {
+			h.pushAsLastRelease(noVoucher)
+		}
+		result, err := h.push(h.t.Context())
+		if err == nil && h.random.IntN(2) == 0 {
+			runScript(h.Dir, "git switch --orphan clean; c "+h.newName("own-")+"; git branch -M main; git tag | xargs -r git tag -d")
+			h.Prune()
+			_, _ = h.push(h.t.Context())
+			require.NotEqual(h.t, result.Commit, h.server.readable()[""], "readers keep what a trusted clone has purged")
+		}
+		h.setTrust(false)
+		h.cloneAfresh(h.upstreamURL())
 	},
 	"origin deletes a ref": func(h *history) {
 		if ref := h.oneOf(slices.Sorted(maps.Keys(refsOf(h.upstream)))...); ref != "refs/heads/main" {
@@ -348,12 +405,14 @@ var upsets = map[string]func(*history){
 	"a hook pushes": func(h *history) {
 		if !h.hasForeignFiles() {
 			h.Commit(h.newFile("own-"))
-			_, _ = h.pushAs(func(source *gitpush.Source) { source.IsHook = true }, h.options) // The oracle judges a refused push too.
+			_, _ = h.pushAs(byTrust, func(source *gitpush.Source) { source.IsHook = true }, h.options) // The oracle judges a refused push too.
 		}
 	},
-	"the last release pushes": func(h *history) { h.runOther(func() { h.server.pushAsLastRelease(h.Path) }) },
+	"the last release pushes": func(h *history) {
+		h.pushAsLastRelease(noVoucher, strings.Fields(h.oneOf("", "--branch=* --tag=*"))...)
+	},
 	"a sync with new data makes a pass": func(h *history) {
-		h.runOther(func() { h.hasSync = h.server.syncOnce(h.Path) || h.hasSync })
+		h.runOther(noVoucher, func() { h.hasSync = h.server.syncOnce(h.Path) || h.hasSync })
 	},
 	"grant or revoke": func(h *history) {
 		if len(h.repo().Readers) == 0 {
@@ -452,24 +511,34 @@ func (h *history) setReaders(readers ...string) {
 }
 
 func (h *history) pushByName(options gitpush.Options) (gitpush.Result, error) {
-	return h.pushAs(func(source *gitpush.Source) { source.NameAs("o/r") }, options)
+	return h.pushAs(byName, func(source *gitpush.Source) { source.NameAs("o/r") }, options)
 }
 
 // pushAs makes a push that vouches for whatever it sends.
-func (h *history) pushAs(vouch func(*gitpush.Source), options gitpush.Options) (gitpush.Result, error) {
+func (h *history) pushAs(by voucher, vouch func(*gitpush.Source), options gitpush.Options) (gitpush.Result, error) {
 	source, err := gitpush.Open(h.Path)
 	require.NoError(h.t, err)
 	vouch(source)
-	h.noteClone(true)
+	h.noteClone(by)
 	defer h.checkReadable()
 	return gitpush.Push(h.t.Context(), h.server.pusher(), source, options)
 }
 
 // runOther runs another program that pushes the workspace, and of which nothing is known but that it is safe.
-func (h *history) runOther(run func()) {
-	h.noteClone(false)
+func (h *history) runOther(by voucher, run func()) {
+	h.noteClone(by)
 	run()
 	h.checkReadable()
+}
+
+func (h *history) pushAsLastRelease(by voucher, flags ...string) {
+	h.runOther(by, func() { h.server.pushAsLastRelease(append(flags, h.Path)) })
+}
+
+func (h *history) setTrust(trusts bool) {
+	origin := h.repo().Origin
+	origin.Trusted, h.isTrusted = trusts, trusts
+	require.NoError(h.t, h.server.admin.PatchRepo(h.t.Context(), "o/r", api.RepoPatch{Origin: &origin}))
 }
 
 // push checks the two rules that hold however a push ends.
@@ -478,7 +547,7 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 	foreignBefore, readableBefore := h.foreignFilesIndexed(), h.server.readable()
 	source, err := gitpush.Open(h.Path)
 	require.NoError(h.t, err)
-	h.noteClone(false)
+	h.noteClone(noVoucher)
 	result, err := gitpush.Push(ctx, h.server.pusher(), source, h.options)
 	h.t.Log("  push:", err, result.Stale)
 	h.checkReadable()
@@ -490,7 +559,7 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 	if isGuarded {
 		require.Subset(h.t, foreignBefore, h.foreignFilesIndexed(), "a reader has gained another project's file")
 	}
-	if isGuarded && h.hasUpstreamAsOrigin() && before.Origin.Remote == h.ProjectNote && !h.isAway {
+	if isGuarded && h.hasUpstreamAsOrigin() && before.Origin.Remote == h.ProjectNote && !h.isAway && !h.isTrusted {
 		h.checkKept(readableBefore, before.Branch)
 	}
 	for ref := range refsBefore {
@@ -597,7 +666,7 @@ func (h *history) checkListed(result gitpush.Result, isUpstream bool) {
 	}
 	listed, readable := refsOf(h.upstream), h.server.readable()
 	for ref, commit := range readable {
-		isKept := h.oracle.vouched[commit] || hasOnRef(h.upstream, cmp.Or(ref, result.OriginRef), commit)
+		isKept := h.oracle.stays[commit] || hasOnRef(h.upstream, cmp.Or(ref, result.OriginRef), commit)
 		require.True(h.t, isKept, "readers keep %s of %q, which the project has lost", commit, ref)
 	}
 	require.Equal(h.t, result.IsWithheld, readable[""] == "" && !gitpush.IsBlank(&repo), "a withholding isn't reported")

@@ -29,7 +29,7 @@ type historyServer struct {
 	readable func() commits
 	// These need a real cluster, and do nothing on the model. usePushToken says whether pusher can only push. syncOnce reports whether it has run.
 	usePushToken      func(bool)
-	pushAsLastRelease func(path string)
+	pushAsLastRelease func(args []string)
 	syncOnce          func(path string) bool
 	// refuse turns on or off the refusal of refs as too large.
 	refuse func(bool)
@@ -44,7 +44,7 @@ func startModel(t *testing.T, loses func() bool) historyServer {
 		admin:             model.Client,
 		pusher:            func() *client.Client { return pusher },
 		usePushToken:      func(bool) {},
-		pushAsLastRelease: func(string) {},
+		pushAsLastRelease: func([]string) {},
 		syncOnce:          func(string) bool { return false },
 		readable: func() commits {
 			readable := commits{}
@@ -107,7 +107,7 @@ func startCluster(t *testing.T, loses func() bool) historyServer {
 		admin:             admin,
 		pusher:            func() *client.Client { return pushers[pushOnly] },
 		usePushToken:      func(uses bool) { pushOnly = uses },
-		pushAsLastRelease: func(path string) { run(harness.LastBinary(t), "push", path) },
+		pushAsLastRelease: func(args []string) { run(harness.LastBinary(t), append([]string{"push"}, args...)...) },
 		syncOnce: func(path string) bool {
 			run(harness.Binary(t), "sync", "--once", "--data", t.TempDir(), path)
 			return true

@@ -184,9 +184,9 @@ func (id *Identity) errReplaced() error {
 		"%s is now another repository than the one that %s holds", id.Origin.Place, id.Name)
 }
 
-// SetPublic changes that one setting, if the repository is this source's. It
+// setPublic changes that one setting, with a check that may be nil, if the repository is this source's. It
 // reports whether its new readers still wait for a push to be searchable.
-func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool) (pending bool, err error) {
+func (id *Identity) setPublic(ctx context.Context, c *client.Client, public bool, check *api.SourceCheck) (pending bool, err error) {
 	var conflict error
 	for range maxAttempts {
 		repo, err := c.Repo(ctx, id.Name)
@@ -200,7 +200,7 @@ func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool
 		if conflict != nil && public && !repo.Public {
 			return false, api.Errorf(api.CodeChanged, "If it should be public, run this again.", "%s stays private, since someone has just changed its settings", id.Name)
 		}
-		change, err := c.PatchRepoAt(ctx, id.Name, repo.Version, api.RepoPatch{Public: &public})
+		change, err := c.PatchRepoAt(ctx, id.Name, repo.Version, api.RepoPatch{Public: &public, Check: check})
 		if !api.HasCode(err, api.CodeChanged) {
 			return err == nil && change.Pending, err
 		}

@@ -46,8 +46,24 @@ type Inquiry struct {
 }
 
 // AskOrigin begins an inquiry for a source that NeedsOrigin. repo may be nil. publishes says that it is about to be made public.
-// The source keeps the inquiry until the caller closes it.
-func (s *Source) AskOrigin(ctx context.Context, c *client.Client, repo *api.Repo, publishes bool) (_ *Inquiry, err error) {
+// The source keeps the inquiry until the caller closes it. That holds too if the error only says that the origin's host is
+// away, once git has listed the origin: a loss needs no more than that, so Review can still report it.
+func (s *Source) AskOrigin(ctx context.Context, c *client.Client, repo *api.Repo, publishes bool) (*Inquiry, error) {
+	q, err := s.newInquiry(ctx, c, repo, publishes && (repo == nil || !repo.Public))
+	if err != nil {
+		return nil, err
+	}
+	err = q.settle(ctx)
+	if err != nil && (awaitedBy(err) != api.AwaitsOrigin || q.origin.listedToLogin == nil) {
+		q.origin.Close()
+		return nil, err
+	}
+	s.inquiry = q
+	return q, err
+}
+
+// newInquiry asks the origin nothing yet. The caller closes that.
+func (s *Source) newInquiry(ctx context.Context, c *client.Client, repo *api.Repo, publishes bool) (_ *Inquiry, err error) {
 	q := &Inquiry{client: c, repo: cmp.Or(repo, &api.Repo{})}
 	q.clone, _ = s.folderClone()
 	if repo != nil {
@@ -58,13 +74,19 @@ func (s *Source) AskOrigin(ctx context.Context, c *client.Client, repo *api.Repo
 	if q.origin, q.note, err = s.openOrigin(ctx); err != nil {
 		return nil, err
 	}
-	q.host = newOriginHost(q, publishes && !q.repo.Public)
-	if err := q.settle(ctx); err != nil {
-		q.origin.Close()
-		return nil, err
-	}
-	s.inquiry = q
+	q.host = newOriginHost(q, publishes)
 	return q, nil
+}
+
+// list takes the origin's first listing. Readers follow a branch if that has it, and otherwise its default.
+func (q *Inquiry) list(ctx context.Context, branch string) error {
+	err := q.origin.list(ctx)
+	for _, name := range []string{branch, q.origin.listing.Head} {
+		if q.followed == "" && q.origin.listing.Commits[name] != "" {
+			q.followed = name
+		}
+	}
+	return err
 }
 
 // Close has the source go by its own commits again. The inquiry may be nil.
@@ -89,12 +111,7 @@ func (q *Inquiry) settle(ctx context.Context) error {
 	if IsBlank(q.repo) || !IsShared(q.repo) {
 		indexed = indexedCommit{} // Readers have nothing yet, so this chooses what they begin with.
 	}
-	listErr := q.origin.list(ctx)
-	for _, name := range []string{cmp.Or(indexed.ifAny(q.Name), own.Ref), q.origin.listing.Head} {
-		if q.followed == "" && q.origin.listing.Commits[name] != "" {
-			q.followed = name
-		}
-	}
+	listErr := q.list(ctx, cmp.Or(indexed.ifAny(q.Name), own.Ref))
 	if err := q.host.askAsStranger(ctx, listErr); err != nil {
 		return err
 	}
@@ -115,7 +132,7 @@ func (q *Inquiry) settle(ctx context.Context) error {
 	case why == nil:
 		q.Ref, q.isHead = git.Ref{Name: q.followed, Commit: head}, true
 		return q.checkProject(ctx)
-	case !IsWaiting(why), errors.Is(why, errOriginAway), errors.Is(why, errOtherOrigin):
+	case !IsWaiting(why), awaitedBy(why) == api.AwaitsOrigin, errors.Is(why, errOtherOrigin):
 		return why
 	}
 	q.Wait = q.whatIsAwaited(why, own.Ref)
@@ -161,7 +178,7 @@ func (q *Inquiry) whyNot(ctx context.Context, local git.Ref, indexed indexedComm
 	if err := q.whyNotAfter(ctx, local, indexed); err != nil {
 		return err
 	}
-	return q.host.checkID(ctx)
+	return q.host.confirm(ctx, local.Name)
 }
 
 // whyNotAfter is given a commit that the origin has.
@@ -343,7 +360,7 @@ func (q *Inquiry) judge(ctx context.Context, own, name string, indexed indexedCo
 	case indexed.Evidence == api.EvidenceOrigin && (!isInOrigin || !indexed.Lost):
 		return findingOf(indexed, isInOrigin, api.EvidenceOrigin), nil
 	case isInOrigin && (indexed.Evidence == api.EvidenceOrigin || isInClone()):
-		return api.Finding{Evidence: api.EvidenceOrigin}, q.host.checkID(ctx)
+		return api.Finding{Evidence: api.EvidenceOrigin}, q.host.confirm(ctx, name)
 	case indexed.Evidence == api.EvidencePath, indexed.Evidence == api.EvidenceOwn:
 		return findingOf(indexed, isInClone(), indexed.Evidence), nil
 	case indexed.Evidence == api.EvidenceNamed:

@@ -20,26 +20,62 @@ type oracle struct {
 	// vouched has the commits that needed no origin, and byOrigin those that readers have been seen to get by one.
 	vouched  map[string]bool
 	byOrigin map[git.Ref]bool
+	// stays has those of the vouched commits that their origin isn't known to have had. It can withdraw any other.
+	stays map[string]bool
 }
 
 func newOracle() oracle {
-	return oracle{had: map[git.Ref]bool{}, vouched: map[string]bool{}, byOrigin: map[git.Ref]bool{}}
+	return oracle{had: map[git.Ref]bool{}, vouched: map[string]bool{}, byOrigin: map[git.Ref]bool{}, stays: map[string]bool{}}
 }
 
 func (h *history) head() string {
 	return h.Git("rev-list", "--max-count=1", "--ignore-missing", "HEAD", "--")
 }
 
-// noteClone comes before each push. vouches says that the push needs no origin.
-func (h *history) noteClone(vouches bool) {
+// voucher is what a push has in place of its origin's word.
+type voucher int
+
+const (
+	noVoucher voucher = iota
+	byName
+	byTrust
+)
+
+// noteClone comes before each push.
+func (h *history) noteClone(by voucher) {
+	hasRemote := h.Git("remote") != ""
 	// To lose its remote makes a repository its own origin only while it is private.
-	vouches = vouches || h.Git("remote") == "" && !h.isGuarded()
+	if !hasRemote && !h.isGuarded() || h.isTrusted {
+		by = byTrust
+	}
 	refs := h.refs()
 	refs[""] = h.head()
 	for name, commit := range refs {
 		h.oracle.had[git.Ref{Name: name, Commit: commit}] = true
-		h.oracle.vouched[commit] = h.oracle.vouched[commit] || vouches && (name == "" || h.options.Refs.Has(name) || h.Git("remote") == "")
+		if by == noVoucher || name != "" && !h.options.Refs.Has(name) && hasRemote {
+			continue
+		}
+		h.oracle.vouched[commit] = true
+		h.oracle.stays[commit] = h.oracle.stays[commit] || by == byTrust || !h.isKnownAsOrigins(name, commit)
 	}
+}
+
+// isKnownAsOrigins reports a commit that the project has on the ref that readers would follow. With no readers, the origin
+// isn't asked, so the workspace must not look as if it were ahead.
+func (h *history) isKnownAsOrigins(name, commit string) bool {
+	if !h.hasUpstreamAsOrigin() {
+		return false
+	}
+	names := []string{name}
+	if name == "" {
+		names = []string{api.BranchPrefix + cmp.Or(h.Git("branch", "--show-current"), h.repo().Branch), "refs/heads/main"}
+	}
+	listed := refsOf(h.upstream)
+	if slices.ContainsFunc(names, func(ref string) bool { return (name != "" || listed[ref] != "") && !hasOnRef(h.upstream, ref, commit) }) {
+		return false
+	}
+	const fetched = "refs/remotes/origin/"
+	return len(h.repo().Readers) > 0 || h.Git("for-each-ref", fetched) == "" || h.Git("for-each-ref", "--contains="+commit, fetched) != ""
 }
 
 // checkReadable follows each push, however it ends, and each grant.

@@ -25,6 +25,7 @@ const (
 // They leave out git's own words, which may hold part of a URL's password.
 var (
 	errOriginAway  = errors.New("its origin doesn't answer, or refuses your global git settings and logins")
+	errWebAway     = errors.New("its origin's host doesn't answer a stranger by https (if it never will, push with --public --repo, or trust the source)")
 	errWhichRemote = errors.New("its clone has no remote named origin, so it waits for 'git remote rename NAME origin'")
 	errNoBranch    = errors.New("its origin lists no branch for it yet, so it waits for 'git push'")
 	errUnpushed    = errors.New("its clone has commits that its origin lacks, so it waits for 'git push'")
@@ -38,7 +39,7 @@ func IsWaiting(err error) bool { return awaitedBy(err) != "" }
 
 func awaitedBy(err error) api.Awaited {
 	switch {
-	case errors.Is(err, errOriginAway):
+	case errors.Is(err, errOriginAway), errors.Is(err, errWebAway):
 		return api.AwaitsOrigin
 	case errors.Is(err, errNoBranch), errors.Is(err, errUnpushed):
 		return api.AwaitsGitPush
@@ -54,8 +55,12 @@ func awaitedBy(err error) api.Awaited {
 
 // NeedsOrigin reports a clone whose readers get only commits that its origin has too. repo is nil if there is none yet.
 func (s *Source) NeedsOrigin(ctx context.Context, repo *api.Repo) bool {
+	return !s.TakeOver && s.hasOriginToAsk(ctx, repo)
+}
+
+func (s *Source) hasOriginToAsk(ctx context.Context, repo *api.Repo) bool {
 	clone, isFolder := s.folderClone()
-	return isFolder && !s.TakeOver && !s.isTrusted(repo) && hasRemote(ctx, clone)
+	return isFolder && !s.isTrusted(repo) && hasRemote(ctx, clone)
 }
 
 // isTrusted reports a folder whose own commits may reach readers, although it has a remote.

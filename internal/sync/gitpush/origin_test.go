@@ -15,7 +15,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -532,8 +531,8 @@ func TestOriginIsAskedOnlyForReaders(t *testing.T) {
 	}))
 	defer host.Close()
 	repo.Git("remote", "set-url", "origin", host.URL+"/.git")
-	push(t, s, "o/r", repo.Path)
 	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+	push(t, s, "o/r", repo.Path)
 	for _, pushOnly := range []bool{true, false} {
 		s.PushOnly = pushOnly
 		require.True(t, pushByPath(t, s, repo).IsOf(repo.Git("rev-parse", "HEAD")))
@@ -992,7 +991,6 @@ func TestAHeadInTheMiddleOfARebaseVouchesForNothing(t *testing.T) {
 }
 
 func TestATagThatWasNamedAtACleanedCommitNeverGoesBack(t *testing.T) {
-	knownbug.Expect(t, "a named tag goes back to its origin's earlier commit", "the origin's tag")
 	s, repo, _, _ := sharedClone(t)
 	runScript(repo, "git tag v1; git push origin v1; git rm a; c clean; git push; git tag -f v1")
 	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "", "*")}}

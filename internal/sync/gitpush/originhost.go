@@ -26,27 +26,31 @@ var identifier forge.Identifier
 // originHost is what an inquiry learns from the host of a clone's origin, beyond git: whether strangers can fetch the origin, and its id.
 type originHost struct {
 	inquiry *Inquiry
-	// stored is the server's, or what that will be once the repository is published. now has what has been learnt since.
+	// stored is the server's, and now has what has been learnt since.
 	stored, now api.CloneOrigin
-	isPublic    bool
-	// isOpen says that a stranger has been shown the listing, and hasNoWeb that the host isn't worth waiting for again.
-	isOpen, hasNoWeb bool
+	// publishes says that the repository is being published, so that its origin may be closed.
+	publishes bool
+	// isClosed and isOpen say that a stranger has been refused, or been shown the listing. silence is why one had no answer.
+	hasAnswer, isClosed, isOpen bool
+	silence                     error
+	// doubt says why the origin can't vouch for a commit, since it may have closed.
+	doubt error
 	// idErr is the answer of checkID, once hasCheckedID is set.
 	hasCheckedID bool
 	idErr        error
 }
 
 func newOriginHost(q *Inquiry, publishes bool) originHost {
-	stored := q.repo.CloneOrigin
-	if publishes {
-		stored = api.CloneOrigin{ID: stored.ID, Unasked: true}
-	}
-	return originHost{inquiry: q, stored: stored, now: stored, isPublic: publishes || q.repo.Public}
+	h := originHost{inquiry: q, stored: q.repo.CloneOrigin, now: q.repo.CloneOrigin}
+	// A repository that was made public while nothing vouched for its commit is published by this inquiry.
+	h.publishes = publishes || q.repo.Public && h.stored.Unasked && q.repo.Evidence == api.EvidenceNone
+	h.isClosed = h.stored.Closed && !h.stored.Unasked && !h.publishes
+	return h
 }
 
 // news returns what the server has yet to record, or nil.
 func (h *originHost) news() *api.CloneOrigin {
-	if h.now == h.stored {
+	if h.now == h.stored && (!h.publishes || !h.hasAnswer) { // To publish a repository changes its record.
 		return nil
 	}
 	return &h.now
@@ -68,46 +72,61 @@ func (h *originHost) webURL() (_ *url.URL, isSSH bool) {
 // askAsStranger follows a listing, whose failure it is given. For a public repository it leaves in the listing only what anyone
 // can fetch, unless the origin was closed already when that was published. If the origin has closed since, the repository turns private.
 func (h *originHost) askAsStranger(ctx context.Context, listErr error) error {
-	if !h.isPublic || h.now.Closed || h.hasNoWeb {
-		return listErr
-	}
 	q := h.inquiry
 	address, isSSH := h.webURL()
-	if listErr != nil && (address == nil || isSSH) {
+	if !h.publishes && !q.repo.Public || h.isClosed || listErr != nil && (address == nil || isSSH) {
 		return listErr
 	}
-	access, hasAnswered := forge.Anyone, true
-	if address != nil {
-		err := q.origin.call(ctx, listWithin, func(ctx context.Context) (err error) {
-			access, err = h.tryAccess(ctx, address.String(), listErr == nil)
-			_, hasAnswered = errors.AsType[*forge.Refusal](err)
-			return err
-		})
-		// Many ssh hosts have no web server, so silence holds up only an origin that is known to have had one.
-		switch isSilent := err != nil && isSSH && !hasAnswered && ctx.Err() == nil; {
-		case isSilent && h.now.Unasked && !h.wasClosed():
-			h.hasNoWeb = true
+	access := forge.Anyone
+	if address != nil && h.silence == nil {
+		_ = q.origin.call(ctx, listWithin, func(ctx context.Context) error { // It would leave the cause out.
+			access, h.silence = h.tryAccess(ctx, address.String(), listErr == nil)
 			return nil
-		case isSilent && q.repo.Evidence == api.EvidenceEarlier:
-			access = forge.Absent
-		case err != nil:
-			return err
-		}
+		})
+	}
+	if h.silence != nil {
+		h.doubt = h.bearSilence(isSSH)
+		return cmp.Or(ctx.Err(), listErr, h.doubt)
 	}
 	if listErr != nil && access != forge.Login {
 		return listErr // A proxy may answer for a host that is down.
 	}
-	wasOpen := !h.now.Unasked
-	h.now.Closed, h.now.Unasked, h.isOpen = access != forge.Anyone, false, address != nil && access == forge.Anyone
-	if h.now.Closed && h.wasClosed() {
+	wasOpen := h.hasAnswer || !h.publishes && !h.stored.Closed
+	h.hasAnswer, h.isClosed, h.isOpen = true, access != forge.Anyone, address != nil && access == forge.Anyone
+	switch {
+	case h.isClosed && h.wasClosed():
 		return errStaysClosed(q.repo.Name)
+	case h.isClosed && wasOpen:
+		return h.turnPrivate(ctx)
 	}
-	if !wasOpen || !h.now.Closed {
-		return listErr
+	h.now.Closed, h.now.Unasked = h.isClosed, h.isClosed && h.publishes
+	return listErr
+}
+
+// bearSilence returns nil if the origin may vouch for the followed branch, though a stranger has had no answer.
+// Many ssh hosts have no web server, so that holds for one that hasn't answered since the repository was published.
+func (h *originHost) bearSilence(isSSH bool) error {
+	_, hasAnswered := errors.AsType[*forge.Refusal](h.silence)
+	switch q := h.inquiry; {
+	case h.stored.Closed && q.repo.Public:
+		return nil
+	case !isSSH, hasAnswered:
+		return errOriginAway
+	case h.wasClosed(), h.isOpen, !h.publishes && !h.stored.Unasked:
+		return errWebAway
 	}
+	h.now.Closed, h.now.Unasked = false, true
+	return nil
+}
+
+// turnPrivate is for an origin that has closed since the repository was published, or meanwhile.
+func (h *originHost) turnPrivate(ctx context.Context) error {
+	q := h.inquiry
 	if !q.repo.Public {
-		return errOriginAway // It has closed while it was being published.
+		h.doubt = errOriginAway
+		return h.doubt
 	}
+	h.now.Closed, h.now.Unasked = true, false
 	if _, err := sendCheck(ctx, q.client, q.repo.Name, api.SourceCheck{CloneOrigin: &h.now}); err != nil {
 		return err
 	}
@@ -145,7 +164,23 @@ func (h *originHost) tryAccess(ctx context.Context, address string, isListed boo
 	return forge.Anyone, nil
 }
 
-// checkID comes before the origin vouches for a commit. It fails unless the host gives the id that is stored, if one is.
+// confirm comes before the origin vouches for a commit of one of its refs.
+func (h *originHost) confirm(ctx context.Context, name string) error {
+	if err := h.whyMayHide(name); err != nil {
+		return err
+	}
+	return h.checkID(ctx)
+}
+
+// whyMayHide returns nil unless a stranger's answer is missing, and might have left a ref out.
+func (h *originHost) whyMayHide(name string) error {
+	if h.silence != nil && !h.now.Closed && name != h.inquiry.followed && !forge.IsNoServer(h.silence) {
+		return cmp.Or(h.doubt, errWebAway)
+	}
+	return h.doubt
+}
+
+// checkID fails unless the host gives the id that is stored, if one is.
 // What anyone can fetch needs none, since it is no one's secret.
 func (h *originHost) checkID(ctx context.Context) error {
 	if !h.hasCheckedID {

@@ -161,7 +161,7 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	// A repository turns private before new content arrives, and public only after.
 	// The server then hides the replaced commit from the new readers.
 	if options.closes() {
-		if _, err := p.source.SetPublic(ctx, p.client, false); err != nil && !api.HasCode(err, api.CodeNotFound) {
+		if _, err := p.source.setPublic(ctx, p.client, false, nil); err != nil && !api.HasCode(err, api.CodeNotFound) {
 			return Result{}, err
 		}
 	}
@@ -223,7 +223,9 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 // waiting completes the result of a push whose origin has stopped it, before or after its default branch landed.
 func (p *pusher) waiting(result Result, why error) Result {
 	if result.Repo == "" {
+		reviewed := result
 		result = p.unchanged(p.before)
+		result.IsWithheld, result.WithheldRefs = reviewed.IsWithheld, reviewed.WithheldRefs
 	}
 	result.needsAnswer = true
 	result.waitFor(why)
@@ -250,7 +252,7 @@ func (p *pusher) review(ctx context.Context, result *Result) error {
 	if p.options.Base != nil {
 		return nil
 	}
-	reviewed, err := p.source.Review(ctx, p.client, p.before, *result, p.options.Refs)
+	reviewed, err := p.source.Review(ctx, p.client, p.before, *result, p.options)
 	result.IsWithheld, result.WithheldRefs = reviewed.IsWithheld, reviewed.WithheldRefs
 	result.Pending = result.Pending || reviewed.Pending
 	switch {
@@ -320,7 +322,16 @@ func (p *pusher) publish(ctx context.Context, pushed Result) (pending bool, err 
 	}
 	own := p.source.Identity
 	own.TakeOver = false
-	return own.SetPublic(ctx, p.client, true)
+	// The server opens a repository whose origin it has recorded as closed only if the write says what that is now.
+	var check *api.SourceCheck
+	if p.before != nil && !p.before.Public && p.before.CloneOrigin.Closed {
+		check = &api.SourceCheck{CloneOrigin: new(p.before.CloneOrigin)}
+		check.CloneOrigin.Unasked = true
+		if q := p.source.inquiry; q != nil {
+			check.CloneOrigin = &q.host.now
+		}
+	}
+	return own.setPublic(ctx, p.client, true, check)
 }
 
 // pushLatest pushes again if the source has moved during the upload. It may have gone back to

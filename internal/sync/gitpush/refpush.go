@@ -168,7 +168,7 @@ func (r RefPush) send(ctx context.Context, update RefUpdate, waits bool) (result
 	header := api.PushHeader{
 		Repo: api.LongName(r.Default.Repo, update.Name), Base: &update.Base, Origin: &r.Default.Origin, Guess: r.isGuess(ctx, update),
 	}
-	header = withEvidence(header, r.Source.evidenceFor(ctx, r.repo(), update.Ref, header.Guess))
+	header = withEvidence(header, r.Source.evidenceFor(ctx, r.repo(), update.Commit, header.Guess))
 	if header.Guess && r.Options.publishes() {
 		return Result{}, p.errGuess() // The server would take it, since the repository turns public only afterwards.
 	}

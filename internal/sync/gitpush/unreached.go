@@ -125,6 +125,6 @@ func (f *Found) OtherNames(source *Source) (others []Unreached) {
 // MakePrivate changes that one setting, and sends no files.
 func (u Unreached) MakePrivate(ctx context.Context, c *client.Client) error {
 	id := Identity{Name: u.Repo.Name, Origin: api.Origin{Place: u.place()}, Holds: HoldsAt(u.Path)}
-	_, err := id.SetPublic(ctx, c, false)
+	_, err := id.setPublic(ctx, c, false, nil)
 	return err
 }

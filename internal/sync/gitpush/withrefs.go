@@ -40,6 +40,9 @@ func (p *pusher) whyUnknownRefs(ctx context.Context, pushed Result) (string, err
 			if has, err := q.origin.has(ctx, ref.Ref, ref.AcknowledgedCommit); !has {
 				return fmt.Sprintf("it has %s at a commit where the origin of %s doesn't", ref.Ref, p.source.Path), err
 			}
+			if why := q.host.whyMayHide(ref.Ref); why != nil {
+				return fmt.Sprint(why), nil
+			}
 		}
 		return "", nil
 	}

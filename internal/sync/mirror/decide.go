@@ -241,7 +241,7 @@ var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
 		rememberPush, followRename, followGates, storeCachedIdentity, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
-		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, askOrigin,
+		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, noteOtherID, storeTrust, requireIdentity, askOrigin,
 		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, followHistory, rememberInStep,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.

@@ -33,6 +33,7 @@ func (s *step) listOrigin(ctx context.Context) error {
 	if s.repo != nil && local.WhyOtherClone(ctx, s.repo) != "" {
 		return nil // Its origin isn't the recorded one, so the push is refused.
 	}
+	s.folder = local
 	s.inquiry, err = local.AskOrigin(ctx, s.config.Client, s.repo, !gitpush.IsShared(s.repo))
 	if err == nil && s.inquiry.Wait != nil && (!gitpush.IsShared(s.repo) || gitpush.IsBlank(s.repo)) {
 		err = s.inquiry.Wait
@@ -43,7 +44,6 @@ func (s *step) listOrigin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.folder = local
 	s.fetched = new(s.withFoldersRefs(ctx, fetched{head: s.inquiry.Commit, branch: git.Branch{Ref: s.inquiry.Name}, isInquired: true}))
 	return s.lookAgain(ctx)
 }

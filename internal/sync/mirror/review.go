@@ -42,7 +42,11 @@ func (s *step) reviewFolder(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reviewed, err := local.Review(ctx, s.config.Client, s.repo, s.sent, s.selection)
+	options := gitpush.Options{Refs: s.selection}
+	if s.public && s.repo.Public {
+		options.Public = new(true)
+	}
+	reviewed, err := local.Review(ctx, s.config.Client, s.repo, s.sent, options)
 	if reviewed.IsWithheld && !s.repo.ReadersWait || len(reviewed.WithheldRefs) > 0 {
 		s.config.Log.Warn("withheld from its readers, as its source no longer has it", "repo", s.name, "refs", reviewed.WithheldRefs)
 	}
@@ -86,7 +90,7 @@ type reviewed struct {
 // reviewWaiting is for a mirror that has taken no commit. Another repository at its URL withdraws nothing.
 func (s *step) reviewWaiting(ctx context.Context) error {
 	stored := s.repo.Origin
-	isVoucher := gitpush.MayBe(stored, s.origin) && !stored.HasOtherID(s.originNow()) && !s.isOtherFolder()
+	isVoucher := gitpush.MayBe(stored, s.origin) && !s.isOtherByID() && !s.isOtherFolder()
 	if !gitpush.IsShared(s.repo) || gitpush.IsBlank(s.repo) || !isVoucher {
 		return nil
 	}

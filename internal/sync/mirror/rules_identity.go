@@ -50,6 +50,11 @@ func (f *facts) mayTakeRepo() bool {
 
 func (f *facts) hasStoredID() bool { return f.repo != nil && f.repo.Origin.HostID != "" }
 
+// isOtherByID reports a target for which its host's last word is another id than the repository's.
+func (f *facts) isOtherByID() bool {
+	return f.repo.Origin.HasOtherID(f.originNow()) || f.repo.Origin.Doubted == otherID
+}
+
 // canAskHost reports a target whose host may have an API.
 func (f *facts) canAskHost() bool { return f.target.onHost() != nil || f.target.remote.isHTTP() }
 
@@ -79,7 +84,7 @@ func (f *facts) mayBecomeAnother() bool {
 	case f.takeOver, f.repo == nil, f.repo.Source == "" && gitpush.IsBlank(f.repo):
 		return true
 	case !gitpush.IsShared(f.repo):
-		return !f.hasOwnRepo() || !f.repo.Origin.HasOtherID(f.originNow())
+		return !f.hasOwnRepo() || !f.isOtherByID()
 	}
 	return len(f.repo.Readers) == 0 && f.isShownToStrangers()
 }
@@ -97,12 +102,32 @@ func askHost(f *facts) action {
 	switch {
 	case f.takeOver:
 		return identify{isAwaited: true}
-	case f.hasStoredID() && f.hasOwnRepo() && f.bringsNothingNew():
+	case f.hasStoredID() && f.hasOwnRepo() && f.repo.Origin.Doubted != otherID && f.bringsNothingNew():
 		return nil
 	case f.hasStoredID():
 		return identify{isAwaited: !f.mayBecomeAnother()}
 	case f.mayStoreID():
 		return identify{}
+	}
+	return nil
+}
+
+// otherID is the Origin.Doubted of a repository whose host has last given another id for its place.
+const otherID = "0"
+
+// noteOtherID stores the host's word that another repository is at the place, until it confirms the stored id again.
+// Otherwise trust would let that one through as soon as the host gave no answer.
+func noteOtherID(f *facts) action {
+	if !f.hasOwnRepo() {
+		return nil
+	}
+	switch origin, now := f.repo.Origin, f.originNow(); {
+	case origin.Doubted == "" && origin.HasOtherID(now) && !f.mayBecomeAnother():
+		origin.Doubted = otherID
+		return f.changeOrigin(origin)
+	case origin.Doubted == otherID && origin.HasSameID(now):
+		origin.Doubted = ""
+		return f.changeOrigin(origin)
 	}
 	return nil
 }
@@ -147,10 +172,10 @@ func (f *facts) whyUnproved() error {
 	switch {
 	case f.isShownToStrangers() && len(f.repo.Readers) == 0, stored.HasSameID(f.origin):
 		return nil
+	case f.isOtherByID():
+		return f.errUntilNamed("its host gives it another id than before")
 	case stored.Doubted != "":
 		return f.errUntilNamed("an earlier release saw signs of another repository at its URL")
-	case stored.HasOtherID(now):
-		return f.errUntilNamed("its host gives it another id than before")
 	case stored.HasSameID(now), f.target.path != "":
 		return nil // A push from a folder makes its own checks.
 	case f.isShownToStrangers() && f.target.onHost() == nil:

@@ -46,7 +46,7 @@ type step struct {
 	isBehind bool
 	// usedHistory says that it has fetched into the clone of the whole history, or read it.
 	usedHistory bool
-	// inquiry is that of folder, which is the target. Both are nil unless its origin has been asked.
+	// inquiry is that of folder, which is the target. It is nil unless its origin has answered.
 	inquiry *gitpush.Inquiry
 	folder  *gitpush.Source
 }

@@ -72,10 +72,10 @@ func (r *repo) takeEvidence(row *repo, header api.PushHeader) *api.Error {
 // weigh follows a change of settings. was is the repository before that.
 func (r *repo) weigh(was api.Repo, check *api.SourceCheck) {
 	if r.Public && !was.Public {
-		r.CloneOrigin = api.CloneOrigin{ID: r.CloneOrigin.ID, Unasked: true}
+		r.CloneOrigin.Unasked = true
 	}
 	if now := check.CloneOrigin; now != nil {
-		r.Public = r.Public && (!now.Closed || r.CloneOrigin.Closed || r.CloneOrigin.Unasked)
+		r.Public = r.Public && (!now.Closed || r.CloneOrigin.Closed || now.Unasked)
 		r.CloneOrigin = *now
 	}
 	r.eachRow(func(ref string, row *repo) {

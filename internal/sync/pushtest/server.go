@@ -252,7 +252,7 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 		}
 		delete(s.repos, name)
 		return api.Deletion{Deleted: name}, nil
-	case current.change(body) != nil:
+	case current.change(body, version != "") != nil:
 		return nil, errInvalid
 	default:
 		current.Version = s.nextVersion()
@@ -273,7 +273,7 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 }
 
 // change applies the settings that a body has.
-func (r *repo) change(body *json.Decoder) error {
+func (r *repo) change(body *json.Decoder, isConditional bool) error {
 	given := struct {
 		*api.Repo
 		Source *string          `json:"source"`
@@ -284,6 +284,9 @@ func (r *repo) change(body *json.Decoder) error {
 	was := r.shown()
 	err, before := body.Decode(&given), r.Origin
 	switch {
+	case isConditional && r.Public && !was.Public && was.CloneOrigin.Closed && given.Check == nil:
+		r.Public = false
+		return errInvalid
 	case given.Origin != nil && r.Source != "" && !given.Origin.IsSame(r.Origin) && len(r.refs) > 0 && !given.KeepRefs:
 		return errInvalid
 	case given.Origin != nil:

@@ -3,13 +3,13 @@ package state
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 const (
@@ -121,15 +121,35 @@ func TestALostCommitIsWithheldFromEverySnapshotUntilItIsFoundAgain(t *testing.T)
 }
 
 func TestALostCommitStaysOutOfOldSnapshotsOnceItIsReplaced(t *testing.T) {
-	knownbug.Expect(t, "a snapshot shows a lost commit again once its repository is readable", "the old snapshot")
-	h := newHistory(t)
-	h.indexFromSource("o/r", "c1", byOrigin)
-	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
-	before := h.Meta().Visible
-	h.write(&wire.Batch{}, found(&wire.Finding{Commit: "c1", Lost: true}))
-	h.indexFromSource("o/r", "c2", byOrigin)
-	require.Equal(t, "c2", h.sees(0, "ann"))
-	require.NotEqual(t, "c1", h.sees(before, "ann"), "the old snapshot")
+	for name, grant := range map[string]*wire.Command{"public": setPublic("o/r"), "reader": setReaders("o/r", "user:ann")} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(t)
+			h.indexFromSource("o/r", "c1", byOrigin)
+			h.indexFromSource(v1, "t1", byOrigin)
+			h.write(&wire.Batch{}, grant)
+			before := h.Meta().Visible
+
+			h.write(&wire.Batch{}, found(&wire.Finding{Ref: "refs/tags/v1", Commit: "t1", Lost: true}))
+			h.indexFromSource(v1, "t2", byOrigin)
+			require.False(t, h.begin("ann", "ref:v1", 0).View.Withholds(h.repo(v1).Id))
+			require.Equal(t, []string{"o/r"}, h.begin("ann", "ref:v1", before).WithheldRepos)
+			require.Equal(t, "c1", h.sees(before, "ann"))
+			require.Empty(t, h.begin("ann", "x", before).WithheldRepos)
+
+			h.write(&wire.Batch{}, found(&wire.Finding{Commit: "c1", Lost: true}))
+			h.indexFromSource("o/r", "c2", byOrigin)
+			require.Equal(t, "c2", h.sees(0, "ann"))
+			require.Empty(t, h.withheldFrom("ann", "x"))
+			require.NotEqual(t, "c1", h.sees(before, "ann"))
+			require.True(t, h.begin("ann", "x", before).View.Withholds(h.repo("o/r").Id))
+			require.Equal(t, []string{"o/r"}, h.begin("ann", "x", before).WithheldRepos)
+			require.Equal(t, name == "public", len(h.begin("bob", "x", before).WithheldRepos) > 0)
+
+			h.write(&wire.Batch{}, deleteName("o/r"))
+			h.freeIDs()
+			require.Zero(t, h.rowsIn(rows.TableList), "each use of a list has ended")
+		})
+	}
 }
 
 func TestEachRefIsWithheldByItself(t *testing.T) {
@@ -231,6 +251,35 @@ func TestAnOriginThatClosesTurnsItsPublicClonePrivate(t *testing.T) {
 	require.Equal(t, []bool{true, false}, []bool{isPublicAfter(false), isPublicAfter(true)})
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	require.Equal(t, []bool{true, true}, []bool{isPublicAfter(true), isPublicAfter(true)}, "it was closed when it was published")
+}
+
+func TestAnOriginCountsAsClosedFromTheStartOnlyIfItsPublisherSaysSo(t *testing.T) {
+	for _, isPublisher := range []bool{true, false} {
+		h := newHistory(t)
+		h.indexFromSource("o/r", "c1", byOrigin)
+		h.write(&wire.Batch{}, setPublic("o/r"))
+		h.write(&wire.Batch{}, changeRepo(&wire.SetRepo{Name: "o/r", CloneOrigin: &wire.CloneOrigin{Closed: true, Unasked: isPublisher}}))
+		require.Equal(t, isPublisher, h.canRead("", "o/r"))
+	}
+}
+
+func TestAJobReopensACloneWithAClosedOriginOnlyIfItKnowsOfThat(t *testing.T) {
+	h := newHistory(t)
+	h.indexFromSource("o/r", "c1", byOrigin)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	h.write(&wire.Batch{}, changeRepo(&wire.SetRepo{Name: "o/r", CloneOrigin: &wire.CloneOrigin{Closed: true}}))
+	publish := func(found *wire.CloneOrigin) *wire.Refusal {
+		cmd := changeRepo(&wire.SetRepo{Name: "o/r", Public: new(true), CloneOrigin: found})
+		cmd.Id, cmd.Precondition = fmt.Append(nil, found), &wire.Precondition{Exists: true, Versions: []uint64{h.repo("o/r").Version}}
+		batch := &wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Visible: h.Meta().Epoch + 1, Commands: []*wire.Command{cmd}}
+		results, err := h.Apply(h.Position().Next(encoded(batch)), func(stamp time.Time) time.Time { return stamp })
+		require.NoError(t, err)
+		return results[string(cmd.Id)].Refusal
+	}
+	require.Contains(t, publish(nil).GetHint(), "Upgrade")
+	require.False(t, h.canRead("", "o/r"))
+	require.Nil(t, publish(&wire.CloneOrigin{Closed: true, Unasked: true}))
+	require.True(t, h.canRead("", "o/r"))
 }
 
 func TestAnUnconfirmedPushWithNoSourceWaitsUntilItIsConfirmed(t *testing.T) {

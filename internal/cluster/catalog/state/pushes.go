@@ -75,6 +75,7 @@ func (t *txn) acknowledge(parent, repo *wire.Repo, c *wire.Accept) (_ *wire.Push
 	if refusal != nil {
 		return nil, false, refusal
 	}
+	replacesLost := repo.Withdrawn && c.Commit.Id != last.GetId()
 	readmits = t.takeEvidence(parent, repo, c)
 	t.repos.NotePush(repo, t.meta.Epoch)
 	t.followPush(repo, c, origins.MovesSource(repo, c))
@@ -91,6 +92,9 @@ func (t *txn) acknowledge(parent, repo *wire.Repo, c *wire.Accept) (_ *wire.Push
 	repo.Acknowledged, repo.Shards = c.Commit, sharding.NewSet(touched)
 	t.noteDrop(repo, c)
 	t.repos.Put(repo)
+	if replacesLost {
+		t.embargoes.HideLost(repo)
+	}
 
 	t.meta.LastPush++
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes, SelfContained: c.SelfContained}

@@ -157,6 +157,9 @@ func (t *txn) checkSet(repo *wire.Repo, c *wire.SetRepo, required *wire.Precondi
 	if err := t.origins.CheckSaysFate(repo, c); err != nil && t.meta.HasFormat(origins.RefFateFormat) {
 		return err
 	}
+	if err := origins.CheckReopening(repo, c, required); err != nil {
+		return err
+	}
 	if c.NewName != nil {
 		if holder := t.repos.ID(*c.NewName); holder != 0 && holder != repo.GetId() {
 			return api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)

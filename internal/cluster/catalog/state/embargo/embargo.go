@@ -80,6 +80,12 @@ func (t *Txn) Begin(repos []*wire.Repo, sameTeamsFrom uint64) {
 	}
 }
 
+// HideLost is called once a push has replaced a commit that its source has lost. No snapshot from before that push shows readers the row again.
+func (t *Txn) HideLost(row *wire.Repo) {
+	t.index.running = slices.Clip(t.index.running)
+	t.add(&wire.Embargo{Repo: row.Id, PushNumber: row.Acknowledged.Number, Before: row.Word, Began: t.meta.Epoch, HidesEarlier: true})
+}
+
 // hasReplacedCommit reports whether a commit that has already been replaced is searchable, or is still to become so.
 func hasReplacedCommit(repo *wire.Repo) bool {
 	last := repo.Acknowledged.GetNumber()
@@ -103,14 +109,17 @@ func (t *Txn) embargoFor(pushes []awaiting, sameTeamsFrom uint64) {
 	}
 	t.index.running = slices.Clip(t.index.running)
 	for _, a := range pushes {
-		if covered[a] {
-			continue
+		if !covered[a] {
+			t.add(&wire.Embargo{Repo: a.repo, PushNumber: a.push, Before: a.before, Began: t.meta.Epoch})
 		}
-		e := &wire.Embargo{Repo: a.repo, PushNumber: a.push, Before: a.before, Began: t.meta.Epoch}
-		t.lists.Keep(access.Word(e.Before).List())
-		t.rows.Put(embargoKey(e), e)
-		t.index.running = append(t.index.running, e)
 	}
+}
+
+// add appends to the index, which the caller has clipped.
+func (t *Txn) add(e *wire.Embargo) {
+	t.lists.Keep(access.Word(e.Before).List())
+	t.rows.Put(embargoKey(e), e)
+	t.index.running = append(t.index.running, e)
 }
 
 // listsOpened returns a test of whether joining a team lets some users into a reader list that existed before this

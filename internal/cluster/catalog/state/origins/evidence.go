@@ -12,7 +12,7 @@ import (
 // evidenceNames is by wire.Evidence.
 var evidenceNames = []api.Evidence{
 	"", api.EvidenceNone, api.EvidencePath, api.EvidenceOwn, api.EvidenceOrigin, api.EvidenceHost, api.EvidenceHook, api.EvidenceTrust,
-	api.EvidenceNamed, api.EvidenceEarlier,
+	api.EvidenceNamed, api.EvidenceEarlier, api.EvidenceUnchecked,
 }
 
 // EncodeEvidence checks what a client has stated, which may be nothing.
@@ -47,8 +47,10 @@ func EvidenceOfPush(repo *wire.Repo, c *wire.Accept) wire.Evidence {
 		return wire.Evidence_EVIDENCE_PATH
 	case c.Guess:
 		return wire.Evidence_EVIDENCE_NONE
-	case c.Source == "", c.TakeOver && !c.DropRefs: // Earlier releases also take a repository over just to drop its refs.
+	case c.Source == "":
 		return wire.Evidence_EVIDENCE_NAMED
+	case c.TakeOver && !c.DropRefs: // Earlier releases also take a repository over just to drop its refs.
+		return wire.Evidence_EVIDENCE_UNCHECKED
 	case isTrusted:
 		return wire.Evidence_EVIDENCE_TRUST
 	}
@@ -166,15 +168,23 @@ func noteCloneOrigin(repo *wire.Repo, c *wire.SetRepo) {
 	if c.CloneOrigin == nil {
 		return
 	}
-	wasOpen := !repo.CloneOrigin.GetClosed() && !repo.CloneOrigin.GetUnasked()
-	if repo.Public && wasOpen && c.CloneOrigin.Closed {
+	if repo.Public && !repo.CloneOrigin.GetClosed() && c.CloneOrigin.Closed && !c.CloneOrigin.Unasked {
 		c.Public = new(false)
 	}
-	unasked := repo.CloneOrigin.GetUnasked() && c.CloneOrigin.Unasked
-	repo.CloneOrigin = &wire.CloneOrigin{Id: c.CloneOrigin.Id, Closed: c.CloneOrigin.Closed, Unasked: unasked}
+	repo.CloneOrigin = &wire.CloneOrigin{Id: c.CloneOrigin.Id, Closed: c.CloneOrigin.Closed, Unasked: c.CloneOrigin.Unasked}
 }
 
-// NotePublished has the next word on a clone's origin count as the one from when its repository was published.
+// NotePublished has a clone's origin asked again, even if it is recorded as closed.
 func NotePublished(repo *wire.Repo) {
-	repo.CloneOrigin = &wire.CloneOrigin{Id: repo.CloneOrigin.GetId(), Unasked: true}
+	repo.CloneOrigin = &wire.CloneOrigin{Id: repo.CloneOrigin.GetId(), Closed: repo.CloneOrigin.GetClosed(), Unasked: true}
+}
+
+// CheckReopening refuses a job's standing --public for a repository whose clone's origin is closed. A job names the version that it has
+// read, which a person's command doesn't. One that knows of closed origins also says what it has found. repo may be nil.
+func CheckReopening(repo *wire.Repo, c *wire.SetRepo, required *wire.Precondition) *api.Error {
+	if !c.GetPublic() || repo.GetPublic() || !repo.GetCloneOrigin().GetClosed() || len(required.GetVersions()) == 0 || c.CloneOrigin != nil {
+		return nil
+	}
+	return api.Errorf(api.CodeForbidden, "Upgrade this copy of spur. To make it public all the same, run 'spur repo set --public', or send no If-Match.",
+		"%s stays private, since its clone's origin refuses strangers", repo.Name)
 }

@@ -71,7 +71,7 @@ func (s *scope) opening() (*roaring.Bitmap, []*wire.OpeningRepo) {
 func (v *Sources) embargoed(who identity.Caller, has rights, epoch uint64) (repos []uint32) {
 	rightsBefore := v.earlierRights(who, has)
 	for e := range v.Embargoes.UnendedAt(epoch) {
-		if e.Began > epoch || !has.CanRead(v.Table.Word(e.Repo, epoch)) {
+		if e.Began > epoch && !e.HidesEarlier || !has.CanRead(v.Table.Word(e.Repo, epoch)) {
 			continue
 		}
 		if !rightsBefore(e.Began).CanRead(access.Word(e.Before)) {

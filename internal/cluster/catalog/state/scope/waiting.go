@@ -27,6 +27,8 @@ type waitingFor struct {
 	scope *scope
 	// lists are the reader lists that stand in for the caller's.
 	lists *roaring.Bitmap
+	// lost has those whose commit at the snapshot their source has lost, and another has replaced.
+	lost  []uint32
 	names []string
 	// isCut says that there may be more than names has.
 	isCut bool
@@ -34,7 +36,16 @@ type waitingFor struct {
 
 // newWaitingFor returns nil if nothing is withheld from the caller, as is usual.
 func (s *scope) newWaitingFor(who identity.Caller) *waitingFor {
-	if who.Admin || s.catalog.Lists.Naming(audiences.Waiting).IsEmpty() {
+	if who.Admin {
+		return nil
+	}
+	var lost []uint32
+	for e := range s.catalog.Embargoes.UnendedAt(s.content) {
+		if e.HidesEarlier && e.Began > s.content && s.withholds(e.Repo) {
+			lost = append(lost, e.Repo)
+		}
+	}
+	if len(lost) == 0 && s.catalog.Lists.Naming(audiences.Waiting).IsEmpty() {
 		return nil
 	}
 	lists := s.catalog.Lists.Naming(audiences.WaitingPublic).Clone()
@@ -45,10 +56,10 @@ func (s *scope) newWaitingFor(who identity.Caller) *waitingFor {
 			}
 		}
 	}
-	if lists.IsEmpty() {
+	if len(lost) == 0 && lists.IsEmpty() {
 		return nil
 	}
-	return &waitingFor{scope: s, lists: lists}
+	return &waitingFor{scope: s, lists: lists, lost: lost}
 }
 
 // has reports a repository or ref that is withheld from the caller, or was at the snapshot. w may be nil.
@@ -59,7 +70,7 @@ func (w *waitingFor) has(id uint32) bool {
 	table := w.scope.catalog.Table
 	isWaiting := func(word access.Word) bool { return word.List() != 0 && w.lists.Contains(word.List()) }
 	now := table.Word(id, w.scope.access)
-	return isWaiting(now) || w.scope.reader.CanRead(now) && isWaiting(table.Word(id, w.scope.content))
+	return isWaiting(now) || w.scope.reader.CanRead(now) && (isWaiting(table.Word(id, w.scope.content)) || slices.Contains(w.lost, id))
 }
 
 // note names a repository for the answer. A ref goes by its repository's name.
@@ -93,10 +104,15 @@ func (w *waitingFor) report(resp *wire.BeginResponse) {
 	resp.WithheldRepos, resp.WithholdsMore = w.names, w.isCut
 }
 
-// candidates yields the repositories that the query names, and then those of the lists whose owners it may allow.
+// candidates yields the lost repositories, those that the query names, and then those of the lists whose owners it may allow.
 func (w *waitingFor) candidates() iter.Seq[uint32] {
 	s := w.scope
 	return func(yield func(uint32) bool) {
+		for _, id := range w.lost {
+			if !wire.IsRef(id) && !yield(id) {
+				return
+			}
+		}
 		owners := roaring.New()
 		for _, start := range s.query.NameStarts() {
 			name, isOne := strings.CutSuffix(start, query.NameEnd)

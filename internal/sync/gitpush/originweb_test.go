@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +16,9 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAnOlderJobsPublicFlagDoesNotReopenAClosedOrigin(t *testing.T) {
-	knownbug.Expect(t, "an older spur push --public reopens a repository whose origin has closed", "a private commit is public")
 	h := newHostedClone(t)
 	h.publish()
 	h.isClosed.Store(true)
@@ -35,8 +34,8 @@ func TestAnOlderJobsPublicFlagDoesNotReopenAClosedOrigin(t *testing.T) {
 type cloneBySSH struct {
 	withRefs
 	upstream pushtest.Dir
-	// isSilent has the web server drop each connection.
-	isSilent atomic.Bool
+	// isSilent has the web server drop each connection, and isAbsent says that there is none.
+	isSilent, isAbsent atomic.Bool
 }
 
 // newCloneBySSH changes the process's settings, so its test can't be parallel.
@@ -49,6 +48,9 @@ func newCloneBySSH(t *testing.T) *cloneBySSH {
 	usual := http.DefaultTransport
 	t.Cleanup(func() { http.DefaultTransport = usual })
 	http.DefaultTransport = &http.Transport{DisableKeepAlives: true, DialTLSContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		if c.isAbsent.Load() {
+			return nil, syscall.ECONNREFUSED
+		}
 		if c.isSilent.Load() {
 			return nil, io.ErrUnexpectedEOF
 		}
@@ -65,7 +67,6 @@ func newCloneBySSH(t *testing.T) *cloneBySSH {
 }
 
 func TestASilentWebServerClosesNoCloneAfterAnUpgrade(t *testing.T) {
-	knownbug.Expect(t, "a dropped connection at the first check after an upgrade turns a clone private", "its origin never closed")
 	c := newCloneBySSH(t)
 	c.pushes(commits{})
 	require.Equal(t, api.CloneOrigin{}, c.server.Repo("o/r").CloneOrigin, "strangers can fetch the origin")
@@ -78,7 +79,6 @@ func TestASilentWebServerClosesNoCloneAfterAnUpgrade(t *testing.T) {
 }
 
 func TestASilentWebServerPublishesNoHiddenBranch(t *testing.T) {
-	knownbug.Expect(t, "a dropped connection publishes a branch that is hidden from strangers", "the hidden branch is public")
 	c := newCloneBySSH(t)
 	runScript(c.upstream, "git switch -c hidden; c key; git switch main")
 	c.Git("fetch", c.upstream.Path, "hidden:hidden")
@@ -90,7 +90,6 @@ func TestASilentWebServerPublishesNoHiddenBranch(t *testing.T) {
 }
 
 func TestAPurgedSecretLeavesThoughTheWebServerIsSilent(t *testing.T) {
-	knownbug.Expect(t, "a purged secret stays public while its ssh origin's web server is silent", "the origin has purged it")
 	c := newCloneBySSH(t)
 	c.upstream.Commit(files{"key": "secret"})
 	c.Git("pull", c.upstream.Path)
@@ -102,4 +101,46 @@ func TestAPurgedSecretLeavesThoughTheWebServerIsSilent(t *testing.T) {
 	c.Git("reset", "--hard", "HEAD~")
 	pushByPath(t, c.server, c.Dir)
 	require.NotContains(t, c.server.Readable("o/r"), "key", "the origin has purged it")
+}
+
+func TestAnSSHHostWithNoWebServerHasItsRefsPublished(t *testing.T) {
+	c := newCloneBySSH(t)
+	c.isAbsent.Store(true)
+	c.upstream.Git("tag", "v1")
+	c.Git("fetch", "--tags")
+	c.options.Refs = gitpush.Selecting(t, "", "*")
+	c.pushes(commits{"refs/tags/v1": c.Git("rev-parse", "v1")})
+	require.NotNil(t, c.server.Readable("o/r:refs/tags/v1"))
+}
+
+func TestAWebServerThatIsGoneHoldsUpItsCloneUntilThatIsPublishedByName(t *testing.T) {
+	c := newCloneBySSH(t)
+	c.pushes(commits{})
+	c.isAbsent.Store(true)
+	pull := func(text string) gitpush.Result {
+		c.upstream.Commit(files{"a": text})
+		c.Git("pull")
+		return pushByPath(t, c.server, c.Dir)
+	}
+	require.Contains(t, pull("2").Stale, "--public --repo")
+	require.Equal(t, files{"a": "1"}, c.server.Readable("o/r"))
+	_, err := tryPush(t, c.server, "o/r", c.Path, c.options)
+	require.NoError(t, err)
+	require.Empty(t, pull("3").Stale)
+	require.Equal(t, files{"a": "3"}, c.server.Readable("o/r"))
+}
+
+func TestAPurgedSecretLeavesThoughItsHostGivesNoID(t *testing.T) {
+	h := newHostedClone(t)
+	h.isClosed.Store(true)
+	pushByPath(t, h.server, h.Dir)
+	h.server.Share("o/r")
+	h.pull(files{"key": "secret"})
+	require.Contains(t, h.server.Readable("o/r"), "key")
+
+	h.id.Store(0)
+	h.upstream.Git("reset", "--hard", "HEAD~")
+	h.Git("reset", "--hard", "HEAD~")
+	require.True(t, pushByPath(t, h.server, h.Dir).IsWithheld)
+	require.Nil(t, h.server.Readable("o/r"))
 }

@@ -4,12 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAKnownForkStaysWithheldThroughAFailureOfItsHostsAPI(t *testing.T) {
-	knownbug.Expect(t, "one failed call to the host's API opens a trusted mirror's known fork", "the reader has the fork")
 	w, repo := mirroredWithBranch(t)
 	w.serveAPI(givesID(1))
 	w.pass()
@@ -28,4 +25,22 @@ func TestAKnownForkStaysWithheldThroughAFailureOfItsHostsAPI(t *testing.T) {
 	w.serveAPI(givesID(2))
 	_ = w.once()
 	require.NotContains(t, w.spur.Readable("o/r"), "key", "the reader has the fork")
+}
+
+func TestTrustCoversAFailureOfTheAPIAgainOnceTheHostHasConfirmedItsID(t *testing.T) {
+	w, repo := sharedWithID(t)
+	w.trust()
+	w.serveAPI(givesID(1000))
+	repo.Commit(files{"key": "the fork's"})
+	require.Error(t, w.once())
+	w.breakAPI()
+	require.Error(t, w.once())
+	require.NotContains(t, w.spur.Readable("o/r"), "key")
+
+	repo.Git("reset", "--hard", "HEAD~")
+	w.giveIDs()
+	w.pass()
+	w.breakAPI()
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
 }
