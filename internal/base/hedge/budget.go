@@ -21,11 +21,22 @@ func (b *Budget) Earn(calls int) {
 	b.debt = max(0, b.debt-calls)
 }
 
+// CanSpend reports whether Spend would succeed.
+func (b *Budget) CanSpend(capacity int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.hasHedge(capacity)
+}
+
+func (b *Budget) hasHedge(capacity int) bool {
+	return b.debt+CallsPerHedge <= capacity*CallsPerHedge
+}
+
 // Spend takes one hedge, if there is one, from a budget that holds capacity hedges when full.
 func (b *Budget) Spend(capacity int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.debt+CallsPerHedge > capacity*CallsPerHedge {
+	if !b.hasHedge(capacity) {
 		return false
 	}
 	b.debt += CallsPerHedge

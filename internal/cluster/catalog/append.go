@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
@@ -12,7 +11,7 @@ import (
 )
 
 // appender writes a replica's entries to the log, and has each applied while the next is being decided.
-// One goroutine at a time uses it, but anyone may read proposed.
+// One goroutine at a time uses it.
 type appender struct {
 	name     string
 	log      log.Log
@@ -21,9 +20,7 @@ type appender struct {
 	apply       func(log.Entry)
 	lastApplied func() time.Time
 
-	// proposed is the epoch of the last entry that it has begun to append.
-	proposed atomic.Uint64
-	// overlap is set while that entry may be unapplied.
+	// overlap is set while the last entry that it wrote may be unapplied.
 	overlap *overlap
 	// appended is the last entry that it wrote. That entry got its stamp at appendedAt, and took lastAppend to write.
 	appended   log.Position
@@ -42,7 +39,6 @@ func (a *appender) tryAppend(ctx context.Context, after log.Position, batch *wir
 	}
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
-	a.proposed.Store(after.Epoch + 1)
 	entry, err := a.log.Append(ctx, after, payload, anchor)
 	took := time.Since(began)
 	a.finishApplying()

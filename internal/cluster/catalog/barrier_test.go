@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -83,38 +84,45 @@ func TestLeaderThatHasNotHeardOfItsOwnEntryDoesNotAnswer(t *testing.T) {
 	})
 }
 
-func TestSearchesMoveToTheLeaderWhichAsksTheLogEachTime(t *testing.T) {
+// useFirst gives the cluster a client whose reads begin at a member.
+func (c *cluster) useFirst(m *member) {
+	time.Sleep(catalogclient.SeekEvery)
+	c.Client = catalogclient.NewFromStubs(c.stubs, slices.Index(c.members, m))
+}
+
+func TestSearchesMoveToAFollowerWhichAsksTheLogEachTime(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
-		leads, _ := c.roles()
-		time.Sleep(catalogclient.SeekEvery)
-		for i, m := range c.members {
-			if m != leads {
-				c.Client = catalogclient.NewFromStubs(c.stubs, i)
-			}
-		}
-		require.False(t, c.begin(admin, 0).FromLeader)
+		leads, dead := c.roles()
+		c.useFirst(leads)
+		dead.pause(true)
+		follows := c.members[3-slices.Index(c.members, leads)-slices.Index(c.members, dead)]
+		require.True(t, c.begin(admin, 0).FromLeader)
 		time.Sleep(time.Millisecond)
-		before := leads.heads.Load()
+		began, leadersCalls, reads := time.Now(), leads.calls.Load(), follows.heads.Load()
 		for range 100 {
-			require.True(t, c.begin(admin, 0).FromLeader)
+			require.False(t, c.begin(admin, 0).FromLeader)
 		}
-		require.GreaterOrEqual(t, leads.heads.Load(), before+100)
+		require.Zero(t, time.Since(began))
+		require.Equal(t, leadersCalls, leads.calls.Load())
+		require.GreaterOrEqual(t, follows.heads.Load(), reads+100)
 	})
 }
 
-func TestLosingTheLeaderCostsASearchOneHedge(t *testing.T) {
-	run(t, 3, func(t *testing.T, c *cluster) {
-		leads, _ := c.roles()
-		time.Sleep(catalogclient.SeekEvery)
-		leads.pause(true)
-		var waited time.Duration
-		for range 100 {
-			began := time.Now()
-			c.begin(admin, 0)
-			waited += time.Since(began)
-			time.Sleep(50 * time.Millisecond)
-		}
-		require.Equal(t, catalogclient.SearchHedge, waited)
-		require.True(t, c.begin(admin, 0).FromLeader)
-	})
+func TestLosingACatalogCostsSearchesOneHedge(t *testing.T) {
+	for _, replicas := range []int{2, 3} {
+		run(t, replicas, func(t *testing.T, c *cluster) {
+			_, follows := c.roles()
+			c.useFirst(follows)
+			follows.pause(true)
+			var waited time.Duration
+			for range 100 {
+				began := time.Now()
+				c.begin(admin, 0)
+				waited += time.Since(began)
+				time.Sleep(50 * time.Millisecond)
+			}
+			require.Equal(t, catalogclient.SearchHedge, waited)
+			require.Equal(t, replicas == 2, c.begin(admin, 0).FromLeader)
+		})
+	}
 }

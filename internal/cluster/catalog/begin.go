@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
@@ -13,11 +14,13 @@ import (
 
 // beginning is one call of Begin.
 //
-// Its answer must include every entry that the witnesses know of. Where they are far away, asking them takes as long
-// as the call itself, though the leader nearly always has those entries. So the leader may give a provisional answer, while
-// it asks them. The gateway sends that to the shards, and meanwhile calls again to have it confirmed. Any catalog can do that:
-// the answer holds if some read of the witnesses, begun after the search was, finds no later entry. It is then one that
-// the catalog could have given after waiting. Otherwise the second call gets an ordinary answer, and the search starts again.
+// Its answer must include every entry that the witnesses know of. Asking them may take as long as the call itself, and
+// applying their entry several times as long. So a catalog may give a provisional answer meanwhile: see follower.Guess.
+// The gateway sends that to the shards, and calls again to have it confirmed. Any catalog can do that.
+//
+// The answer holds as it is if it awaited no entry, and some read of the witnesses, begun after the search was, finds no later one.
+// It is then one that the catalog could have given after waiting. Otherwise the second call gets an ordinary answer,
+// and the gateway compares the two. So no guess is trusted, however it was made.
 //
 // A refusal is never provisional.
 type beginning struct {
@@ -54,44 +57,60 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 }
 
 func (b beginning) answer(ctx context.Context) (*wire.BeginResponse, error) {
-	witnessed := b.replica.follower.AskWitnesses(b.req.Confirm)
-	if b.mayBeProvisional() {
-		if resp, err := b.readState(); err == nil {
-			resp.Provisional = &wire.Provisional{Read: b.replica.follower.KeepRead(witnessed), Head: resp.Head, HeadHash: resp.HeadHash}
+	f, given := b.replica.follower, b.req.Confirm
+	witnessed := f.AskWitnesses(given)
+	if b.req.TakesProvisional {
+		if resp := b.guess(witnessed); resp != nil {
 			return resp, nil
 		}
 	}
 	waiting := prometheus.NewTimer(beginWaitSeconds)
-	seen, err := b.replica.follower.CatchUpWith(ctx, witnessed)
+	holds, err := f.Confirm(ctx, witnessed, given)
 	waiting.ObserveDuration()
 	if err != nil {
 		return nil, err
 	}
-	if given := b.req.Confirm; given != nil {
-		if seen <= given.Head && b.replica.state.Access().Has(given.Head, given.HeadHash) {
-			return &wire.BeginResponse{Confirms: true}, nil
-		}
-		b.replica.follower.SetWitnessesAreFar(false) // So however busy this catalog is, few searches waste a round.
+	if holds {
+		return &wire.BeginResponse{Confirms: true}, nil
 	}
-	return b.readState()
-}
-
-// mayBeProvisional reports whether such an answer would save time, and is likely to hold. It isn't while the
-// leader is appending, since a follower may get the entry first, and tell the witnesses.
-func (b beginning) mayBeProvisional() bool {
-	if !b.req.TakesProvisional || !b.replica.follower.WitnessesAreFar() {
-		return false
-	}
-	meta := b.replica.state.Meta()
-	return meta.Leader == b.replica.name && meta.Epoch >= b.replica.appender.proposed.Load()
-}
-
-func (b beginning) readState() (resp *wire.BeginResponse, err error) {
-	defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
-	err = b.replica.follower.Read(func(v *state.View) (err error) {
-		resp, err = v.Search.Begin(b.req, b.query, time.Now())
+	var resp *wire.BeginResponse
+	err = f.Read(func(v *state.View) (err error) {
+		resp, err = b.readFrom(v)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	if given != nil && given.Visible != resp.View.AccessEpoch {
+		f.NoteWrongGuess()
+	}
+	return resp, nil
+}
+
+// guess returns a provisional answer, or nil.
+func (b beginning) guess(witnessed *follower.HeadRead) (resp *wire.BeginResponse) {
+	f := b.replica.follower
+	arrival := f.Arrival()
+	err := f.Read(func(v *state.View) (err error) {
+		guess := f.Guess(v.Meta(), arrival, b.req.Known)
+		if guess == nil {
+			return nil
+		}
+		resp, err = b.readFrom(v.Showing(guess.Visible))
+		if err == nil {
+			guess.Read, resp.Provisional = f.KeepRead(witnessed), guess
+		}
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	return resp
+}
+
+func (b beginning) readFrom(v *state.View) (*wire.BeginResponse, error) {
+	defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
+	resp, err := v.Search.Begin(b.req, b.query, time.Now())
 	if err != nil {
 		return nil, err
 	}

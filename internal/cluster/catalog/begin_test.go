@@ -2,14 +2,19 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -60,59 +65,159 @@ func (m *member) confirm(first *wire.BeginResponse) *wire.BeginResponse {
 	return resp
 }
 
-func TestTheLeaderAnswersWhileItAsksFarWitnesses(t *testing.T) {
+func TestACatalogAnswersWhileItAsksFarWitnesses(t *testing.T) {
 	runFarFromWitnesses(t, func(t *testing.T, leads, follows *member) {
-		began := time.Now()
-		first := leads.beginHastily()
-		require.Zero(t, time.Since(began))
-		require.True(t, leads.confirm(first).Confirms)
-		require.Equal(t, witnessesTake, time.Since(began))
-		require.True(t, follows.confirm(first).Confirms)
+		for _, pair := range [][2]*member{{leads, follows}, {follows, leads}} {
+			asked, other := pair[0], pair[1]
+			began := time.Now()
+			first := asked.beginHastily()
+			require.Zero(t, time.Since(began))
+			require.True(t, asked.confirm(first).Confirms)
+			require.Equal(t, witnessesTake, time.Since(began))
+			require.True(t, other.confirm(first).Confirms)
 
-		awaitEntry(leads.cluster)
-		require.True(t, leads.confirm(first).Confirms, "that entry came after the search")
-		require.Equal(t, leads.head(), follows.confirm(first).Head, "a follower can't know that")
+			awaitEntry(leads.cluster)
+			require.True(t, asked.confirm(first).Confirms, "that entry came after the search")
+			require.Equal(t, leads.head(), other.confirm(first).Head, "another catalog can't know that")
+		}
 	})
 }
 
 func TestOtherAnswersWaitForTheWitnesses(t *testing.T) {
-	runFarFromWitnesses(t, func(t *testing.T, leads, follows *member) {
-		require.Nil(t, leads.begin(admin, 0).Provisional, "its caller didn't ask for one")
-		require.Nil(t, follows.beginHastily().Provisional)
+	runFarFromWitnesses(t, func(t *testing.T, _, follows *member) {
+		require.Nil(t, follows.begin(admin, 0).Provisional, "its caller didn't ask for one")
 
 		began := time.Now()
-		_, err := leads.server.Load().Begin(t.Context(), hastyRequest(&wire.Credentials{TokenHash: []byte("unknown")}))
+		_, err := follows.server.Load().Begin(t.Context(), hastyRequest(&wire.Credentials{TokenHash: []byte("unknown")}))
 		require.Error(t, err)
 		require.Equal(t, witnessesTake, time.Since(began))
+	})
+}
 
-		leads.fromLog.set(true)
-		awaitEntry(leads.cluster)
-		head := leads.head()
-		time.AfterFunc(witnessesTake, func() { leads.fromLog.set(false) })
-		behind := leads.beginHastily()
-		require.Nil(t, behind.Provisional, "the leader had yet to apply its own entry")
-		require.GreaterOrEqual(t, behind.Head, head)
+func TestACatalogThatKnowsItIsBehindDoesNotGuess(t *testing.T) {
+	for _, callerKnows := range []bool{true, false} {
+		runFarFromWitnesses(t, func(t *testing.T, _, follows *member) {
+			follows.toFold.set(true)
+			awaitEntry(follows.cluster)
+			req := hastyRequest(admin)
+			if callerKnows {
+				req.Known = follows.head()
+			} else {
+				awaitEntry(follows.cluster)
+				follows.beginHastily()
+				time.Sleep(2 * witnessesTake) // It has heard of an entry that has yet to arrive.
+			}
+			head := follows.head()
+			time.AfterFunc(2*witnessesTake, func() { follows.toFold.set(false) })
+			resp, err := follows.server.Load().Begin(t.Context(), req)
+			require.NoError(t, err)
+			require.Nil(t, resp.Provisional)
+			require.GreaterOrEqual(t, resp.Head, head)
+		})
+	}
+}
+
+// holdEntry returns once an entry that meets a condition has reached a member, which doesn't apply it until toFold opens.
+func (m *member) holdEntry(meets func(*wire.Batch) bool) (*log.Entry, *wire.Batch) {
+	for {
+		m.toFold.set(true)
+		awaitEntry(m.cluster)
+		entry, batch := m.arriving.Load(), &wire.Batch{}
+		require.NoError(m.t, batch.UnmarshalVT(entry.Payload))
+		if meets(batch) {
+			return entry, batch
+		}
+		m.toFold.set(false)
+		synctest.Wait()
+	}
+}
+
+func TestASearchBeginsAtTheEpochThatAnUnappliedEntryShows(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		leads, follows := c.roles()
+		c.report()
+		c.push("o/r", "c1")
+		synctest.Wait()
+		require.Nil(t, follows.beginHastily().Provisional, "the witnesses are near, and it has nothing to apply")
+		entry, batch := follows.holdEntry(func(b *wire.Batch) bool { return b.Visible > follows.server.Load().live.Load().state.Meta().Visible })
+
+		began := time.Now()
+		first := follows.beginHastily()
+		require.Zero(t, time.Since(began))
+		require.Equal(t, []uint64{entry.Epoch - 1, batch.Visible, batch.Visible}, []uint64{first.Head, first.View.ContentEpoch, first.View.AccessEpoch})
+
+		time.AfterFunc(witnessesTake, func() { follows.toFold.set(false) })
+		for _, second := range []*wire.BeginResponse{follows.confirm(first), leads.confirm(first)} {
+			require.False(t, second.Confirms, "the guess lacks the rest of that entry")
+			require.Equal(t, entry.Epoch, second.Head)
+			require.True(t, proto.Equal(first.View, second.View))
+		}
+	})
+}
+
+// The witnesses hear of an entry only after it has arrived, so their read may end without it.
+func TestAGuessIsConfirmedOnlyByTheEntryThatItAwaits(t *testing.T) {
+	runFarFromWitnesses(t, func(t *testing.T, _, follows *member) {
+		first := follows.beginHastily()
+		first.Provisional.Awaited = first.Head + 1
+		second := follows.confirm(first)
+		require.False(t, second.Confirms)
+		require.Equal(t, first.Head+1, second.Head)
+	})
+}
+
+func TestATokenThatAnUnappliedEntryRevokesIsNotConfirmed(t *testing.T) {
+	runFarFromWitnesses(t, func(t *testing.T, _, follows *member) {
+		who := &wire.Credentials{TokenHash: []byte("a token's hash")}
+		follows.submit(&wire.Command{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{Hash: who.TokenHash, User: "ada", ExpiresMs: time.Now().Add(time.Hour).UnixMilli()}}})
+		awaitEntry(follows.cluster)
+		follows.toFold.set(true)
+		follows.submit(&wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{User: "ada"}}})
+
+		first, err := follows.server.Load().Begin(t.Context(), hastyRequest(who))
+		require.NoError(t, err)
+		require.NotNil(t, first.Provisional)
+		time.AfterFunc(2*witnessesTake, func() { follows.toFold.set(false) })
+		_, err = follows.server.Load().Begin(t.Context(), &wire.BeginRequest{Credentials: who, Query: "needle", Confirm: first.Provisional})
+		require.True(t, api.HasCode(err, api.CodeUnauthenticated), "%v", err)
+	})
+}
+
+func TestACatalogThatGuessesWronglyWastesFewRounds(t *testing.T) {
+	runFarFromWitnesses(t, func(t *testing.T, _, follows *member) {
+		const searches = 1000
+		wasted := 0
+		for range searches {
+			if first := follows.beginHastily(); first.Provisional != nil {
+				first.Provisional.HeadHash++
+				first.Provisional.Visible = 0
+				require.False(t, follows.confirm(first).Confirms)
+				wasted++
+			}
+		}
+		require.InDelta(t, follower.SavedMisses+searches/hedge.CallsPerHedge, wasted, 1)
 	})
 }
 
 func TestADeposedLeadersAnswerIsNeverConfirmed(t *testing.T) {
 	runFarFromWitnesses(t, func(t *testing.T, deposed, follows *member) {
-		deposed.pause(true)
+		// Its successor's first entry reaches it, and then it notices nothing, as if it were frozen.
+		gates := []*gate{&deposed.fromClient, &deposed.toLog, &deposed.toFold}
+		for _, g := range gates {
+			g.set(true)
+		}
 		time.Sleep(3 * electionAfter)
 		follows.submit(&wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{Name: "o/r", Commit: &wire.Commit{Id: "c1"}}}})
 		answered := follows.head()
 
-		// It has noticed nothing, as if it had been frozen.
-		r, err := deposed.server.Load().replica()
-		require.NoError(t, err)
-		r.follower.SetWitnessesAreFar(true)
-		r.appender.proposed.Store(0)
 		stale := deposed.beginHastily()
 		require.Less(t, stale.Head, answered)
 		require.GreaterOrEqual(t, follows.confirm(stale).Head, answered)
-		_, err = deposed.server.Load().Begin(t.Context(), confirmationOf(stale))
+		_, err := deposed.server.Load().Begin(t.Context(), confirmationOf(stale))
 		require.True(t, api.HasCode(err, api.CodeUnavailable), "it can't reach the witnesses: %v", err)
-		deposed.pause(false)
+		for _, g := range gates {
+			g.set(false)
+		}
 		require.GreaterOrEqual(t, deposed.confirm(stale).Head, answered)
 	})
 }
@@ -124,19 +229,19 @@ func TestAnAnswerFromAnotherHistoryIsNotConfirmed(t *testing.T) {
 		ahead.Provisional.Head += 1000
 		require.False(t, follows.confirm(forked).Confirms)
 		require.False(t, leads.confirm(ahead).Confirms)
-		require.Nil(t, leads.beginHastily().Provisional, "a search has just wasted a round")
 	})
 }
 
-func TestAFollowerConfirmsWhenTheLeaderDiesInBetween(t *testing.T) {
-	runFarFromWitnesses(t, func(t *testing.T, leads, _ *member) {
+func TestAnotherCatalogConfirmsWhenTheFirstDiesInBetween(t *testing.T) {
+	runFarFromWitnesses(t, func(t *testing.T, _, follows *member) {
+		follows.Client = catalogclient.NewFromStubs(follows.stubs, slices.Index(follows.members, follows))
 		ctx, cancel := context.WithTimeout(t.Context(), 2*catalogclient.ConfirmationHedge)
 		defer cancel()
-		first, err := leads.Begin(ctx, hastyRequest(admin))
+		first, err := follows.Begin(ctx, hastyRequest(admin))
 		require.NoError(t, err)
 		require.NotNil(t, first.Provisional)
-		leads.pause(true)
-		second, err := leads.Begin(ctx, confirmationOf(first))
+		follows.pause(true)
+		second, err := follows.Begin(ctx, confirmationOf(first))
 		require.NoError(t, err)
 		require.True(t, second.Confirms)
 	})

@@ -97,6 +97,9 @@ type member struct {
 	// Each delays what passes: from the client, to the log, and back from the log.
 	fromClient, toLog, fromLog gate
 	heads, calls               atomic.Int64
+	// toFold delays the entries that have arrived, and arriving is the one that it holds.
+	toFold   gate
+	arriving atomic.Pointer[log.Entry]
 	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
 	cutFromStore, cannotCheckpoint atomic.Bool
 	// nextStampHangs leaves its next look at a stamp unanswered.
@@ -396,9 +399,16 @@ func (l link) Follow(ctx context.Context, after log.Position, each func(log.Entr
 		if err := l.fromLog.pass(ctx); err != nil {
 			return err
 		}
+		l.arriving.Store(&entry)
+		defer l.arriving.Store(nil)
+		if err := l.toFold.pass(ctx); err != nil {
+			return err
+		}
 		return each(entry)
 	})
 }
+
+func (l link) Arriving() *log.Entry { return l.arriving.Load() }
 
 var admin = &wire.Credentials{Admin: true}
 

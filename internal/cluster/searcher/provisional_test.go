@@ -120,3 +120,27 @@ func TestASearchOfNoShardsIsConfirmedToo(t *testing.T) {
 	require.NoError(t, got.err)
 	require.Equal(t, 20, got.results)
 }
+
+func TestARoundIsKeptOnlyIfTheLaterAnswerWouldRepeatIt(t *testing.T) {
+	const late = "o/late"
+	for change, c := range map[string]struct {
+		edit   func(*wire.BeginResponse)
+		rounds int
+	}{
+		"the head":          {func(b *wire.BeginResponse) { b.Head, b.Changed = 9, []uint32{1} }, 1},
+		"the reader":        {func(b *wire.BeginResponse) { b.View.Reader = &wire.Caller{Lists: []byte("fewer")} }, 2},
+		"what is withheld":  {func(b *wire.BeginResponse) { b.View.Withheld = []uint32{1} }, 2},
+		"the shards to ask": {func(b *wire.BeginResponse) { b.Scoped, b.Shards = true, []uint32{0} }, 2},
+	} {
+		h := &hasty{world: newWorld(4, 20)}
+		var err error
+		h.second, err = h.world.Begin(t.Context(), &wire.BeginRequest{Query: "needle"})
+		require.NoError(t, err)
+		h.second.Lag = &wire.Lag{Repos: 1, Behind: []*wire.Behind{{Repo: late, Seconds: 2}}}
+		c.edit(h.second)
+		got := h.ask(t)
+		require.NoError(t, got.err)
+		require.Len(t, h.epochs, c.rounds, change)
+		require.Equal(t, late, got.page.Lag.Behind[0].Repo, "the page follows the later answer")
+	}
+}

@@ -27,7 +27,9 @@ type Etcd struct {
 	preferred atomic.Int32
 	// seen is a recent head's epoch. It tells Follow that its watch is late.
 	seen atomic.Uint64
-	page pageSize
+	// arriving is the entry that Follow is delivering.
+	arriving atomic.Pointer[Entry]
+	page     pageSize
 }
 
 // NewEtcd returns the log held by the members at addrs, of which there must be

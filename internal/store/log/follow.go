@@ -51,6 +51,9 @@ func (l *Etcd) Follow(ctx context.Context, after Position, each func(Entry) erro
 	return ctx.Err()
 }
 
+// Arriving implements Log.
+func (l *Etcd) Arriving() *Entry { return l.arriving.Load() }
+
 type follower struct {
 	log  *Etcd
 	at   Position
@@ -126,6 +129,8 @@ func (f *follower) deliverAll(ctx context.Context, entries []Entry) error {
 }
 
 func (f *follower) deliver(ctx context.Context, entry Entry) error {
+	f.log.arriving.Store(&entry)
+	defer f.log.arriving.Store(nil)
 	if entry.Epoch > f.witnessed {
 		through, err := f.log.witness(ctx, entry.Position)
 		if err != nil {

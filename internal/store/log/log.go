@@ -62,6 +62,9 @@ type Log interface {
 	// Follow passes on each later entry, and waits out outages. It ends with ctx's
 	// error, each's, ErrTrimmed, ErrDamaged, ErrMoved or ErrForked (also if the head is behind after).
 	Follow(ctx context.Context, after Position, each func(Entry) error) error
+	// Arriving returns the entry that Follow is about to pass on, or is passing on, or else nil. It is committed, but Seen may
+	// not cover it yet. So it may guide a guess, and no answer may rest on it. The caller must not change it.
+	Arriving() *Entry
 	// Read returns a few consecutive entries, from the oldest kept one at or after an epoch.
 	Read(ctx context.Context, from uint64) ([]Entry, error)
 	// Start makes an empty log continue a recovered history: entry becomes its head,

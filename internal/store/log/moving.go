@@ -2,6 +2,7 @@ package log
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -207,6 +208,9 @@ func (m *Moving) Head(ctx context.Context) (Position, error) {
 	}
 	return head, err
 }
+
+// Arriving implements Log.
+func (m *Moving) Arriving() *Entry { return cmp.Or(m.to.Arriving(), m.from.Arriving()) }
 
 // Seen implements Log.
 func (m *Moving) Seen(ctx context.Context) (Position, error) {

@@ -37,7 +37,7 @@ const (
 	retryPause = 50 * time.Millisecond
 	// callTimeout outlasts an election in etcd followed by one among catalogs.
 	callTimeout = 15 * time.Second
-	// SeekEvery spaces the searches for the leader while a follower serves reads.
+	// SeekEvery spaces the looks for a follower while the leader serves reads.
 	SeekEvery = time.Second
 	// streamSilence is four missed heartbeats of the leader.
 	streamSilence = 4 * leader.Heartbeat
@@ -48,7 +48,7 @@ const (
 type Client struct {
 	// known has the catalogs that it was given, and then those that it has learnt of.
 	known atomic.Pointer[[]wire.CatalogClient]
-	// The replicas that last served a Begin, and any other read.
+	// The replicas that last served a search, and any other read. See leaveLeader.
 	beginReplica, reader atomic.Int32
 	leader               *leadership
 	hedges               hedge.Budget
@@ -133,32 +133,9 @@ func tryUntilFinal[Resp any](ctx context.Context, c *Client, policy hedge.Policy
 	return resp, err
 }
 
-// seekLeader moves Begin to the leader, which gets each entry first, and so waits least. Other reads move
-// to a follower, to leave the leader the CPU for that. It finds the leader with an empty Pin, which only
-// the leader answers. That runs in the background, so that no search waits for a dead leader.
-func (c *Client) seekLeader(ctx context.Context) {
-	count := len(c.replicas())
-	if count == 1 || !c.seeks.Allow() {
-		return
-	}
-	go func() {
-		_, err := call(context.WithoutCancel(ctx), c, &c.leader.favourite, readHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{})
-		if err != nil {
-			return
-		}
-		leader := c.leader.favourite.Load()
-		follower := (int(leader) + 1 + rand.IntN(count-1)) % count
-		c.beginReplica.Store(leader)
-		c.reader.CompareAndSwap(leader, int32(follower))
-	}()
-}
-
 // GetRepo reads one repository.
 func (c *Client) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
-	// In an import the leader wins the hedges, since it has each entry first, and there may be no search to move reads off it again.
-	if c.reader.Load() == c.leader.favourite.Load() {
-		c.seekLeader(ctx)
-	}
+	c.leaveLeader(ctx, false)
 	return read(ctx, c, wire.CatalogClient.GetRepo, req)
 }
 

@@ -17,8 +17,8 @@ const longHedge = cost.MostRefsWork + readHedge
 // longListHedge outlasts a page for a caller with millions of reader lists.
 const longListHedge = 2 * time.Second
 
-// askToBegin first allows the catalog only brief work, since that call goes to the leader and is soon hedged.
-// A query that needs more is asked again of the replica that serves other reads. It changes req.
+// askToBegin first allows the catalog only brief work, since that call is soon hedged.
+// A query that needs more is asked again, in a call that waits its turn. It changes req.
 func (c *Client) askToBegin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	hedgeAfter := SearchHedge
 	if req.Confirm != nil {

@@ -39,6 +39,6 @@ func TestLongWorkIsDoneOnceByAFollowerAndAllIsCharged(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, (cost.BriefRefsWork + cost.MostRefsWork).Microseconds(), begin.RefsUs)
 		require.Equal(t, []int32{0, 1, 0}, []int32{leader.longCalls.Load(), reader.longCalls.Load(), other.longCalls.Load()})
-		require.Zero(t, c.beginReplica.Load(), "other searches still begin at the leader")
+		require.Zero(t, c.beginReplica.Load(), "other searches stay where they were")
 	})
 }

@@ -102,7 +102,7 @@ func TestAWriteThatGivesUpSaysWhatTheCatalogsSaid(t *testing.T) {
 	})
 }
 
-// repoReader answers every read of a repository, and pins only if it leads.
+// repoReader answers every read of a repository, and says whether it leads.
 type repoReader struct {
 	wire.CatalogClient
 	leads bool
@@ -114,11 +114,8 @@ func (r *repoReader) GetRepo(context.Context, *wire.GetRepoRequest, ...grpc.Call
 	return &wire.GetRepoResponse{}, nil
 }
 
-func (r *repoReader) Pin(context.Context, *wire.PinRequest, ...grpc.CallOption) (*wire.Empty, error) {
-	if !r.leads {
-		return nil, rpc.Unavailable("this catalog doesn't lead")
-	}
-	return &wire.Empty{}, nil
+func (r *repoReader) Begin(context.Context, *wire.BeginRequest, ...grpc.CallOption) (*wire.BeginResponse, error) {
+	return &wire.BeginResponse{FromLeader: r.leads}, nil
 }
 
 func TestPushesReadsLeaveTheLeaderWithoutAnySearch(t *testing.T) {

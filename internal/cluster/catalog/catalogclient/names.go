@@ -106,9 +106,7 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 	default:
 		c.damaged.Store(set)
 	}
-	if !begin.FromLeader || c.reader.Load() == c.beginReplica.Load() {
-		c.seekLeader(ctx)
-	}
+	c.leaveLeader(ctx, begin.FromLeader)
 	return begin, nil
 }
 
@@ -124,7 +122,7 @@ func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []
 	if len(rest) == 0 {
 		return found, nil
 	}
-	resp, err := readForSearch(ctx, c, &c.reader, SearchHedge, wire.CatalogClient.Describe, &wire.DescribeRequest{
+	resp, err := readForSearch(ctx, c, &c.beginReplica, SearchHedge, wire.CatalogClient.Describe, &wire.DescribeRequest{
 		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, AccessHash: view.AccessHash,
 		Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest, FirstPageEpoch: view.FirstPageEpoch,
 	})

@@ -44,6 +44,7 @@ type sharedRead struct {
 	latest time.Time
 	// slowStreak counts the last reads that all succeeded, and were slow.
 	slowStreak int
+	found      uint64
 }
 
 // HeadRead is one read of the log's newest entry, which many callers share.
@@ -133,19 +134,18 @@ func (b *sharedRead) isFar() bool {
 	return b.slowStreak >= FarAfter
 }
 
-func (b *sharedRead) setFar(isFar bool) {
+// lastFound returns the epoch that the last read found, if any.
+func (b *sharedRead) lastFound() uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.slowStreak = 0
-	if isFar {
-		b.slowStreak = FarAfter
-	}
+	return b.found
 }
 
 // end lets a read's callers go on.
 func (b *sharedRead) end(read *HeadRead) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.found = read.head.Epoch
 	b.slowStreak++
 	if read.err != nil || time.Since(read.began) < SlowRead {
 		b.slowStreak = 0

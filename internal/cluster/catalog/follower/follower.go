@@ -45,15 +45,14 @@ type Follower struct {
 	barrier barrier
 	waking  waking
 	looks   singleflight.Group
-	// provisionalReads holds, by id, the reads of the witnesses that provisional answers have named.
-	provisionalReads *lru.Cache[uint64, *HeadRead]
+	guesses guesses
 }
 
 // New returns the Follower of a database. It lives until running ends, or Fail is called.
 func New(running context.Context, st *state.State, l log.Log, store objstore.Store) *Follower {
 	f := &Follower{state: st, log: l, store: store}
 	f.ctx, f.fail = context.WithCancelCause(running)
-	f.provisionalReads, _ = lru.New[uint64, *HeadRead](keptReads) // It fails only for a size of zero.
+	f.guesses.reads, _ = lru.New[uint64, *HeadRead](keptReads) // It fails only for a size of zero.
 	return f
 }
 

@@ -130,3 +130,6 @@ func (l *Log) Members(context.Context) []log.Member {
 
 // Seen returns the newest position.
 func (l *Log) Seen(ctx context.Context) (log.Position, error) { return l.Head(ctx) }
+
+// Arriving returns nil, since the log has no witnesses to wait for.
+func (l *Log) Arriving() *log.Entry { return nil }
