@@ -22,7 +22,9 @@ type Etcd struct {
 	members []*memberConn
 	// witnesses has the same members, if they are witnesses too.
 	witnesses []witnessClient
-	identity  identity
+	// witnessOrder has their indexes, beginning with the majority that last answered first.
+	witnessOrder atomic.Pointer[[]int]
+	identity     identity
 	// preferred is the member that last answered first.
 	preferred atomic.Int32
 	// seen is a recent head's epoch. It tells Follow that its watch is late.

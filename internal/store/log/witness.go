@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,10 @@ import (
 
 // seenLimit bounds the calls of Seen that pile up for a paused member. Every search brings one, and Seen asks again by itself.
 const seenLimit = time.Second
+
+// witnessHedge is how long Seen waits for the majority that was quickest last time, before it asks the others too. Each entry
+// is told to all, which keeps that choice fresh. A catalog usually has a member on its own machine, so this halves its packets to others.
+const witnessHedge = 6 * time.Millisecond
 
 var errUnwitnessed = errors.New("no majority of etcd's members answers; are they all up, and all listed?")
 
@@ -87,9 +92,12 @@ func positionOf(message *wire.LogPosition) Position {
 // NewWitnessedEtcd is NewEtcd for members that are witnesses. All clients of a log must be of one kind.
 func NewWitnessedEtcd(pool *rpc.Pool, addrs []string) *Etcd {
 	l := NewEtcd(pool, addrs)
-	for _, addr := range addrs {
+	var order []int
+	for i, addr := range addrs {
+		order = append(order, i)
 		l.witnesses = append(l.witnesses, witnessClient{quick: wire.NewWitnessClient(pool.Mux(addr)), plain: wire.NewWitnessClient(pool.Conn(addr))})
 	}
+	l.witnessOrder.Store(&order)
 	return l
 }
 
@@ -112,7 +120,7 @@ func (l *Etcd) Seen(ctx context.Context) (Position, error) {
 		return l.Head(ctx)
 	}
 	for {
-		heard, err := l.tell(ctx, &wire.LogPosition{}, seenLimit)
+		heard, err := l.tell(ctx, &wire.LogPosition{}, len(l.witnesses)/2+1, seenLimit)
 		if heard.sealed {
 			return Position{}, ErrMoved
 		}
@@ -134,7 +142,7 @@ func (l *Etcd) witness(ctx context.Context, p Position) (through uint64, err err
 	if !l.isWitnessed() {
 		return p.Epoch, nil
 	}
-	heard, err := l.tell(ctx, p.message(), callLimit)
+	heard, err := l.tell(ctx, p.message(), len(l.witnesses), callLimit)
 	return heard.oldest.Epoch, err
 }
 
@@ -143,7 +151,7 @@ func (l *Etcd) witnessSeal(ctx context.Context) error {
 	if !l.isWitnessed() {
 		return nil
 	}
-	_, err := l.tell(ctx, &wire.LogPosition{Sealed: true}, callLimit)
+	_, err := l.tell(ctx, &wire.LogPosition{Sealed: true}, len(l.witnesses), callLimit)
 	return err
 }
 
@@ -153,50 +161,82 @@ type testimonies struct {
 	sealed         bool
 }
 
-// tell calls each member once, and returns what the first majority says within a limit.
-func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition, limit time.Duration) (said testimonies, err error) {
-	type answer struct {
-		*wire.Testimony
-		err error
+func (t *testimonies) add(newest *wire.LogPosition, isFirst bool) {
+	at := positionOf(newest)
+	if isFirst || at.Epoch < t.oldest.Epoch {
+		t.oldest = at
 	}
-	answers := make(chan answer, len(l.members))
-	for _, member := range l.witnesses {
-		go func() {
-			// The last call is left to end by itself, which costs less than cancelling it.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
-			defer cancel()
-			testimony, err := member.tell(ctx, told)
-			answers <- answer{testimony, err}
-		}()
+	if at.Epoch > t.newest.Epoch {
+		t.newest = at
 	}
+	t.sealed = t.sealed || newest.GetSealed()
+}
+
+// tell returns what the first majority says within a limit. It calls so many members at once, the quickest first.
+// It calls the others once those have proved too few, or late.
+func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition, atOnce int, limit time.Duration) (said testimonies, err error) {
+	order := *l.witnessOrder.Load()
+	answers := make(chan witnessAnswer, len(order))
+	asked := 0
+	askUpTo := func(count int) {
+		for ; asked < count; asked++ {
+			go l.askWitness(ctx, order[asked], told, limit, answers)
+		}
+	}
+	askUpTo(atOnce)
+	late := time.NewTimer(witnessHedge)
+	defer late.Stop()
 	heard := map[string]bool{}
+	var quickest []int
 	var failure error
-	for range l.members {
-		var next answer
+	for answered := 0; answered < len(order); {
+		if failure != nil || answered == asked {
+			askUpTo(len(order))
+		}
+		var next witnessAnswer
 		select {
 		case next = <-answers:
+			answered++
+		case <-late.C:
+			askUpTo(len(order))
+			continue
 		case <-ctx.Done():
 			return said, ctx.Err()
-		}
-		if isStray := next.GetMembers() == 1 && len(l.members) >= 3; isStray {
-			next.err = errStray
 		}
 		if next.err != nil {
 			failure = cmp.Or(failure, next.err)
 			continue
 		}
-		at := positionOf(next.Newest)
-		if len(heard) == 0 || at.Epoch < said.oldest.Epoch {
-			said.oldest = at
-		}
-		if at.Epoch > said.newest.Epoch {
-			said.newest = at
-		}
-		said.sealed = said.sealed || next.Newest.GetSealed()
-		heard[next.Member] = true
+		said.add(next.Newest, len(heard) == 0)
+		heard[next.Member], quickest = true, append(quickest, next.index)
 		if len(heard) > int(next.Members)/2 {
+			if asked > len(quickest) {
+				l.witnessOrder.Store(new(movedToFront(order, quickest)))
+			}
 			return said, nil
 		}
 	}
 	return said, errors.Join(errUnwitnessed, failure)
+}
+
+func movedToFront(order, first []int) []int {
+	rest := slices.DeleteFunc(slices.Clone(order), func(index int) bool { return slices.Contains(first, index) })
+	return append(first, rest...)
+}
+
+type witnessAnswer struct {
+	*wire.Testimony
+	index int
+	err   error
+}
+
+func (l *Etcd) askWitness(ctx context.Context, index int, told *wire.LogPosition, limit time.Duration, answers chan<- witnessAnswer) {
+	// The last call is left to end by itself, which costs less than cancelling it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
+	defer cancel()
+	testimony, err := l.witnesses[index].tell(ctx, told)
+	if isStray := testimony.GetMembers() == 1 && len(l.members) >= 3; isStray {
+		err = errStray
+	}
+	answers <- witnessAnswer{testimony, index, err}
 }
