@@ -26,6 +26,7 @@ func TestNoReadIsStaleWhileLinksStall(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			run(t, 3, func(t *testing.T, c *cluster) {
 				ctx, cancel := context.WithCancel(c.t.Context())
+				c.witnessDelay.Store(int64(witnessesTake) * int64(seed%2))
 				var readers sync.WaitGroup
 				var answers atomic.Int64
 				for _, m := range c.members {
@@ -58,11 +59,29 @@ func (m *member) checkReads(ctx context.Context) (answers int64) {
 		answers++
 		assert.GreaterOrEqual(m.t, resp.View.AccessEpoch, visible, m.address)
 	}
+	if resp, err := m.beginAndConfirm(ctx); err == nil {
+		answers++
+		assert.GreaterOrEqual(m.t, resp.Head, head, m.address)
+		assert.GreaterOrEqual(m.t, resp.View.AccessEpoch, visible, m.address)
+	}
 	if resp, err := m.server.Load().GetRepo(ctx, &wire.GetRepoRequest{}); err == nil {
 		answers++
 		assert.GreaterOrEqual(m.t, resp.Head, head, m.address)
 	}
 	return answers
+}
+
+// beginAndConfirm returns the answer that a search would go by.
+func (m *member) beginAndConfirm(ctx context.Context) (*wire.BeginResponse, error) {
+	first, err := m.server.Load().Begin(ctx, hastyRequest(admin))
+	if first.GetProvisional() == nil {
+		return first, err
+	}
+	second, err := m.server.Load().Begin(ctx, confirmationOf(first))
+	if second.GetConfirms() {
+		return first, nil
+	}
+	return second, err
 }
 
 // refusesToAnswer reports whether a replica stays silent for a moment, or refuses.

@@ -3,10 +3,12 @@ package catalog
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -244,5 +246,37 @@ func TestAnotherCatalogConfirmsWhenTheFirstDiesInBetween(t *testing.T) {
 		second, err := follows.Begin(ctx, confirmationOf(first))
 		require.NoError(t, err)
 		require.True(t, second.Confirms)
+	})
+}
+
+func TestPushesShareFewReadsOfFarWitnesses(t *testing.T) {
+	runFarFromWitnesses(t, func(t *testing.T, _, follows *member) {
+		const pushes = 80
+		time.Sleep(follower.UnhurriedPace)
+		before := follows.heads.Load()
+		var reads sync.WaitGroup
+		for i := range pushes {
+			// Each must see a change that was answered a moment before it.
+			if i == pushes/2 {
+				follows.set(&wire.SetRepo{Name: "o/r"})
+			}
+			reads.Go(func() {
+				began := time.Now()
+				repo := follows.repo("o/r")
+				assert.True(t, repo != nil || i < pushes/2)
+				assert.LessOrEqual(t, time.Since(began), follower.UnhurriedPace+witnessesTake)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		reads.Wait()
+		// A few are the catalog's own.
+		require.LessOrEqual(t, follows.heads.Load()-before, int64(pushes*time.Millisecond/follower.UnhurriedPace+4))
+
+		reads.Go(func() { follows.repo("o/r") })
+		time.Sleep(follower.SlowRead)
+		began := time.Now()
+		follows.confirm(follows.beginHastily())
+		require.Equal(t, witnessesTake, time.Since(began), "a search doesn't wait with them")
+		reads.Wait()
 	})
 }

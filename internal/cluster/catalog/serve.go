@@ -65,7 +65,12 @@ func (s *Server) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire
 
 // GetRepo implements wire.CatalogServer.
 func (s *Server) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
-	return readFor(ctx, s, req.Credentials, func(v *state.View) (*wire.GetRepoResponse, error) { return v.Search.GetRepo(req, time.Now()) })
+	read := func(v *state.View) (*wire.GetRepoResponse, error) { return v.Search.GetRepo(req, time.Now()) }
+	if !req.Credentials.GetAdmin() {
+		return readFor(ctx, s, req.Credentials, read)
+	}
+	// Nearly all of the admin's reads are pushes'.
+	return readAfter(s, func(r *replica) error { return r.follower.CatchUpUnhurried(ctx) }, read)
 }
 
 // ListRepos implements wire.CatalogServer.

@@ -21,6 +21,8 @@ const (
 	mostReads = 4
 	// FarAfter is how many slow reads in a row show that the cause is distance, and not a moment's load.
 	FarAfter = 16
+	// UnhurriedPace spaces the reads of far witnesses that no search waits for. It is a thirtieth of a push's time.
+	UnhurriedPace = 8 * time.Millisecond
 )
 
 // barrier makes reads linearizable. It relies on no clock, and the leader passes it as any replica does:
@@ -50,7 +52,9 @@ type sharedRead struct {
 // HeadRead is one read of the log's newest entry, which many callers share.
 type HeadRead struct {
 	// id is random.
-	id    uint64
+	id uint64
+	// isDue says that it is to begin as soon as it may. sharedRead.mu guards it.
+	isDue bool
 	done  chan struct{}
 	began time.Time
 	head  log.Position
@@ -84,6 +88,15 @@ func (f *Follower) CatchUp(ctx context.Context) error {
 	return f.Reach(ctx, read.head.Epoch)
 }
 
+// CatchUpUnhurried is CatchUp for a caller who can wait a few milliseconds. It usually shares the read of a search, and so sends no packet.
+func (f *Follower) CatchUpUnhurried(ctx context.Context) error {
+	read := f.joinUnhurried(&f.barrier.seen, f.log.Seen)
+	if err := read.await(ctx); err != nil {
+		return err
+	}
+	return f.Reach(ctx, read.head.Epoch)
+}
+
 type readPosition func(context.Context) (log.Position, error)
 
 // share returns a read that began after the call.
@@ -97,13 +110,44 @@ func (f *Follower) join(b *sharedRead, fetch readPosition) *HeadRead {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.next == nil {
-		b.next = &HeadRead{id: rand.Uint64(), done: make(chan struct{})}
+		b.next = newHeadRead()
 	}
+	f.makeDue(b, fetch)
+	return b.next
+}
+
+// joinUnhurried is join, but leaves UnhurriedPace between slow reads, unless another caller is in a hurry.
+func (f *Follower) joinUnhurried(b *sharedRead, fetch readPosition) *HeadRead {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next != nil {
+		return b.next
+	}
+	read, pause := newHeadRead(), UnhurriedPace-time.Since(b.latest)
+	b.next = read
+	if b.slowStreak < FarAfter || pause <= 0 {
+		f.makeDue(b, fetch)
+		return read
+	}
+	time.AfterFunc(pause, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.next == read {
+			f.makeDue(b, fetch)
+		}
+	})
+	return read
+}
+
+func newHeadRead() *HeadRead { return &HeadRead{id: rand.Uint64(), done: make(chan struct{})} }
+
+// makeDue has the next read begin now, or else when one that is running ends. The caller holds b.mu.
+func (f *Follower) makeDue(b *sharedRead, fetch readPosition) {
+	b.next.isDue = true
 	if b.running == 0 || b.running < mostReads && time.Since(b.latest) >= SlowRead {
 		b.running, b.latest = b.running+1, time.Now()
 		go f.serveShared(b, fetch)
 	}
-	return b.next
 }
 
 func (read *HeadRead) await(ctx context.Context) error {
@@ -153,12 +197,12 @@ func (b *sharedRead) end(read *HeadRead) {
 	close(read.done)
 }
 
-// take returns the read that callers wait for. If there is none, its caller no longer counts as running.
+// take returns the read that is due. If there is none, its caller no longer counts as running.
 func (b *sharedRead) take() *HeadRead {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	read := b.next
-	if read == nil {
+	if read == nil || !read.isDue {
 		b.running--
 		return nil
 	}
