@@ -33,6 +33,9 @@ const (
 	// ConfirmationHedge is about as long as the round that runs meanwhile. Another replica has to ask the witnesses
 	// anew, and so may replace an answer that the first would have confirmed.
 	ConfirmationHedge = 30 * time.Millisecond
+	// repoOverdue is when GetRepo is hedged whatever its budget. Each push makes that call, and in an import every
+	// catalog takes longer than readHedge over an entry. All three would then answer each call.
+	repoOverdue = 500 * time.Millisecond
 	// retryPause spaces the attempts on a replica that fails at once.
 	retryPause = 50 * time.Millisecond
 	// callTimeout outlasts an election in etcd followed by one among catalogs.
@@ -51,11 +54,12 @@ type Client struct {
 	// The replicas that last served a search, and any other read. See leaveLeader.
 	beginReplica, reader atomic.Int32
 	leader               *leadership
-	hedges               hedge.Budget
-	seeks                *rate.Limiter
-	names                *names
-	pins                 sharedPins
-	waiters              waiters
+	// searchHedges and repoHedges are apart, so that an import leaves searches theirs.
+	searchHedges, repoHedges hedge.Budget
+	seeks                    *rate.Limiter
+	names                    *names
+	pins                     sharedPins
+	waiters                  waiters
 	// unlisted is nil for a client that can dial nobody else.
 	unlisted *unlisted
 	cutWatch *cutWatch
@@ -96,10 +100,14 @@ func read[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], re
 
 // readForSearch hedges sooner than read does.
 func readForSearch[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, delay time.Duration, m method[Req, Resp], req Req) (Resp, error) {
+	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: delay, MayHedge: budgetedUntil(&c.searchHedges, readHedge), Limit: callTimeout}, m, req)
+}
+
+// budgetedUntil counts a call that begins now, and returns its hedge.Policy.MayHedge. Its hedges come out of a budget until it is overdue.
+func budgetedUntil(budget *hedge.Budget, overdue time.Duration) func() bool {
 	began := time.Now()
-	c.hedges.Earn(1)
-	mayHedge := func() bool { return time.Since(began) >= readHedge || c.hedges.Spend(savedHedges) }
-	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: delay, MayHedge: mayHedge, Limit: callTimeout}, m, req)
+	budget.Earn(1)
+	return func() bool { return time.Since(began) >= overdue || budget.Spend(savedHedges) }
 }
 
 // call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
@@ -136,7 +144,8 @@ func tryUntilFinal[Resp any](ctx context.Context, c *Client, policy hedge.Policy
 // GetRepo reads one repository.
 func (c *Client) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
 	c.leaveLeader(ctx, false)
-	return read(ctx, c, wire.CatalogClient.GetRepo, req)
+	policy := hedge.Policy{Favourite: &c.reader, Delay: readHedge, MayHedge: budgetedUntil(&c.repoHedges, repoOverdue), Limit: callTimeout}
+	return try(ctx, c, policy, wire.CatalogClient.GetRepo, req)
 }
 
 // ListRepos reads a page of all repositories.

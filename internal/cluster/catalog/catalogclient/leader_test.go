@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
@@ -106,12 +108,14 @@ func TestAWriteThatGivesUpSaysWhatTheCatalogsSaid(t *testing.T) {
 type repoReader struct {
 	wire.CatalogClient
 	leads bool
+	takes time.Duration
 	reads atomic.Int32
 }
 
-func (r *repoReader) GetRepo(context.Context, *wire.GetRepoRequest, ...grpc.CallOption) (*wire.GetRepoResponse, error) {
+func (r *repoReader) GetRepo(ctx context.Context, _ *wire.GetRepoRequest, _ ...grpc.CallOption) (*wire.GetRepoResponse, error) {
 	r.reads.Add(1)
-	return &wire.GetRepoResponse{}, nil
+	wait.Sleep(ctx, r.takes)
+	return &wire.GetRepoResponse{}, ctx.Err()
 }
 
 func (r *repoReader) Begin(context.Context, *wire.BeginRequest, ...grpc.CallOption) (*wire.BeginResponse, error) {
@@ -128,5 +132,24 @@ func TestPushesReadsLeaveTheLeaderWithoutAnySearch(t *testing.T) {
 			synctest.Wait()
 		}
 		require.LessOrEqual(t, leader.reads.Load(), int32(1))
+	})
+}
+
+func TestPushesReadsAddLittleToCatalogsThatAreAllSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pushes, takes = 1000, 3 * readHedge
+		all := []*repoReader{{leads: true, takes: takes}, {takes: takes}, {takes: takes}}
+		c := NewFromStubs([]wire.CatalogClient{all[0], all[1], all[2]}, 1)
+		var reads errgroup.Group
+		for range pushes {
+			reads.Go(func() error {
+				_, err := c.GetRepo(t.Context(), &wire.GetRepoRequest{})
+				return err
+			})
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, reads.Wait())
+		calls := all[0].reads.Load() + all[1].reads.Load() + all[2].reads.Load()
+		require.LessOrEqual(t, calls, int32(pushes+pushes/hedge.CallsPerHedge+savedHedges))
 	})
 }
