@@ -24,6 +24,9 @@ const (
 	slowTwinFactor = 8
 	// applyGrace is how long an epoch waits for a shard that none has brought there.
 	applyGrace = 4 * time.Second
+	// Among over manyPending, a push that shards are still at work on is next looked at after 1/restPart of its wait so far, or after longestRest.
+	// An import keeps ten thousand pending for seconds, and no entry is appended while the leader goes through them.
+	manyPending, restPart, longestRest = 1000, 16, 400 * time.Millisecond
 )
 
 // publishable returns the pushes to publish now, in the order of their acceptance. The
@@ -39,9 +42,11 @@ func (s *survey) publishable(backlog *pushqueue.Backlog) []uint64 {
 	// Each repository's oldest push goes first, so that one with many waiting doesn't take every step.
 	var followers []int
 	for i, push := range backlog.InOrder {
-		if backlog.IsNext(push) {
-			s.consider(push, &s.waits[i], rest)
-		} else {
+		switch wait := &s.waits[i]; {
+		case len(backlog.InOrder) > manyPending && s.now.Before(wait.restsUntil):
+		case backlog.IsNext(push):
+			s.consider(push, wait, rest)
+		default:
 			followers = append(followers, i)
 		}
 	}
@@ -70,12 +75,16 @@ func (s *survey) waitOf(seq uint64) *pushWait {
 func (s *survey) alignWaits(pending []*pushqueue.Pending) {
 	old, aligned := s.waits, s.spareWaits[:0]
 	for _, push := range pending {
-		wait := pushWait{seq: push.Push.Seq}
+		if len(old) > 0 && old[0].push == push { // This spares the push's memory a visit.
+			aligned, old = append(aligned, old[0]), old[1:]
+			continue
+		}
+		wait := pushWait{push: push, seq: push.Push.Seq}
 		for len(old) > 0 && old[0].seq < wait.seq {
 			old = old[1:]
 		}
 		if len(old) > 0 && old[0].seq == wait.seq {
-			wait = old[0]
+			wait, old = old[0], old[1:]
 		}
 		aligned = append(aligned, wait)
 	}
@@ -90,6 +99,9 @@ func (s *survey) consider(push *pushqueue.Pending, wait *pushWait, rest *unpubli
 		return
 	}
 	least, isOver := s.review(push, wait)
+	if !isOver && least <= twinUnderWay {
+		wait.restsUntil = s.now.Add(min(s.now.Sub(push.Since)/restPart, longestRest))
+	}
 	if isOver && (least == staged || !s.wouldStrand(push, rest)) && s.steps.hasRoomFor(push) {
 		s.steps.add(push, s.meta.Epoch+1)
 		rest.chosen[push.Push.Seq] = true
@@ -98,7 +110,10 @@ func (s *survey) consider(push *pushqueue.Pending, wait *pushWait, rest *unpubli
 
 // pushWait is what the last decision found of a pending push.
 type pushWait struct {
-	seq uint64
+	push *pushqueue.Pending
+	seq  uint64
+	// restsUntil is when it is next worth a look, if many are pending.
+	restsUntil time.Time
 	// ready is when one replica of each shard had staged it, or zero.
 	ready time.Time
 	// excused is how long it waited for a refiling, or for the twins of earlier pushes. That isn't time which its first replicas took.

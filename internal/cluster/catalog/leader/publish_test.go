@@ -107,7 +107,30 @@ func TestAStalledTwinsWaitIsNotMultipliedAlongARepositorysPushes(t *testing.T) {
 	}
 }
 
-// BenchmarkBacklog times a decision in an import. Three seconds of pushes are pending on 2,000 shards, and all wait for the slowest twentieth of the replicas.
+func TestAmongManyAPushThatHasWaitedLongIsLookedAtLessOften(t *testing.T) {
+	for pushes, restsFor := range map[uint64]time.Duration{manyPending: 0, manyPending + 1: longestRest} {
+		s := surveyOfTwins(t)
+		twins := s.synced.At(0).reports
+		twins[0].UnderWayFrom, twins[1].UnderWayFrom = 1, 1
+		pending := map[uint32][]*pushqueue.Pending{}
+		for seq := uint64(1); seq <= pushes; seq++ {
+			pending[uint32(seq)] = []*pushqueue.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: seq}}, Shards: []uint32{0}, Since: s.now.Add(-time.Minute)}}
+		}
+		pending[1][0].Since = s.now
+		backlog := backlogOf(pending)
+		require.Empty(t, s.publishable(backlog))
+
+		twins[0].UnderWayFrom, twins[1].UnderWayFrom = 3, 3
+		want := []uint64{1, 2}
+		if restsFor > 0 {
+			require.Equal(t, want[:1], s.publishable(backlog), "a new push doesn't rest")
+			s.now = s.now.Add(restsFor)
+		}
+		require.Equal(t, want, s.publishable(backlog))
+	}
+}
+
+// BenchmarkBacklog times a decision in an import. Pushes of the last ten seconds are pending on 2,000 shards, and all wait for the slowest twentieth of the replicas.
 func BenchmarkBacklog(b *testing.B) {
 	const pushes, shards, touched = 10_000, 2000, 60
 	f := newFarm(b, shards, 2)
@@ -127,7 +150,7 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 	pending := map[uint32][]*pushqueue.Pending{}
 	for repo := range uint32(pushes) {
-		push := &pushqueue.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: uint64(repo) + 1}}, Since: f.now}
+		push := &pushqueue.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: uint64(repo) + 1}}, Since: f.now.Add(-time.Duration(pushes-repo) * time.Millisecond)}
 		for range touched {
 			push.Shards = append(push.Shards, random.Uint32N(shards))
 		}
@@ -137,7 +160,16 @@ func BenchmarkBacklog(b *testing.B) {
 		delete(pending, uint32(seq-1))
 	}
 	backlog := backlogOf(pending)
-	for b.Loop() {
+	const entriesApart, second = time.Second / 16, 16
+	for i := 0; b.Loop(); i++ {
+		// The same second is played again and again, so that no wait ends.
+		if i%second == 0 {
+			s.now = f.now
+			for j := range s.waits {
+				s.waits[j].restsUntil = time.Time{}
+			}
+		}
+		s.now = s.now.Add(entriesApart)
 		s.publishable(backlog)
 	}
 }
