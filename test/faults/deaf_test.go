@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,12 +49,14 @@ func TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay(t *testing.T) {
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 2, harness.Shard: 1}, Shards: 1, Replicas: 1,
 	})
 	outside, leader := fleet.Members(harness.Gateway)[1], fleet.Leader(harness.Catalog)
-	fleet.BlockCalls(fleet.Follower(harness.Catalog).Name, leader.Name)
+	follower := fleet.Follower(harness.Catalog)
+	fleet.BlockCalls(follower.Name, leader.Name)
 	fleet.BlockCalls(outside.Name, leader.Name)
 	harness.Eventually(t, "a push to land", func(ctx context.Context) error {
 		_, err := outside.Admin.Push(ctx, spread("b/r", "after", 4))
 		return err
 	})
+	awaitLead(t, fleet, follower)
 }
 
 func TestALeaderThatIsWalledInWithMostGatewaysGivesWay(t *testing.T) {
@@ -62,7 +65,8 @@ func TestALeaderThatIsWalledInWithMostGatewaysGivesWay(t *testing.T) {
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 3, harness.Shard: 1}, Shards: 1, Replicas: 1,
 	})
 	outside, leader := fleet.Members(harness.Gateway)[2], fleet.Leader(harness.Catalog)
-	fleet.BlockCalls(fleet.Follower(harness.Catalog).Name, leader.Name)
+	follower := fleet.Follower(harness.Catalog)
+	fleet.BlockCalls(follower.Name, leader.Name)
 	fleet.BlockCalls(outside.Name, leader.Name)
 	var err error
 	for range 3 { // Each looks for a leader for 15 seconds.
@@ -71,6 +75,7 @@ func TestALeaderThatIsWalledInWithMostGatewaysGivesWay(t *testing.T) {
 		}
 	}
 	require.NoError(t, err, "the gateway outside found no leader")
+	awaitLead(t, fleet, follower)
 }
 
 func TestACatalogThatIsElectedBehindAFirewallGivesWay(t *testing.T) {
@@ -92,6 +97,7 @@ func TestACatalogThatIsElectedBehindAFirewallGivesWay(t *testing.T) {
 	pushThrough(gateways[0], "a/r")
 	other.Start()
 	pushThrough(gateways[1], "b/r")
+	awaitLead(t, fleet, other)
 }
 
 func TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites(t *testing.T) {
@@ -111,4 +117,46 @@ func TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites(t *testing.T) {
 	require.True(t, ack.Searchable)
 	_, err = gateway.Admin.Status(t.Context())
 	require.NoError(t, err)
+}
+
+// Neither side could hear more gateways than the other, so the lead stays.
+func TestBothHalvesOfAnEvenCutWriteIfTheyReachEtcd(t *testing.T) {
+	t.Parallel()
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 2, harness.Shard: 2}, Shards: 2, Replicas: 2,
+	})
+	gateways, shards := fleet.Members(harness.Gateway), fleet.Members(harness.Shard)
+	harness.PushSearchable(t, gateways[0].Admin, spread("a/r", "before", 4))
+	leader, follower := fleet.Leader(harness.Catalog), fleet.Follower(harness.Catalog)
+	for _, near := range []*harness.Member{leader, gateways[0], shards[0]} {
+		for _, far := range []*harness.Member{follower, gateways[1], shards[1]} {
+			fleet.Cut(near.Name, far.Name)
+			fleet.Cut(far.Name, near.Name)
+		}
+	}
+
+	for i, gateway := range gateways {
+		harness.Eventually(t, "a write, and a push that becomes searchable", func(ctx context.Context) error {
+			push := spread(fmt.Sprint("b/r", i), "after", 4)
+			push.Wait = true
+			if err := gateway.Admin.PutRepo(ctx, push.Repo, contract.Settings{Public: true}); err != nil {
+				return err
+			}
+			ack, err := gateway.Admin.Push(ctx, push)
+			if err == nil && !ack.Searchable {
+				return errors.New("it isn't searchable")
+			}
+			return err
+		})
+	}
+}
+
+// awaitLead waits until a catalog leads. Writes alone don't show that, since they can pass through etcd.
+func awaitLead(t *testing.T, fleet *harness.Fleet, catalog *harness.Member) {
+	harness.Eventually(t, "the lead to move", func(context.Context) error {
+		if leader := fleet.Leader(harness.Catalog); leader != catalog {
+			return fmt.Errorf("%s still leads", leader.Name)
+		}
+		return nil
+	})
 }

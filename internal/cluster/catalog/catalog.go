@@ -30,6 +30,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/catalog/notes"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/cluster/pacing"
@@ -158,6 +159,8 @@ type replica struct {
 	archiver     *archiver.Archiver
 	confirmation *confirmation
 	appender     *appender
+	// notes is nil if the log has no board.
+	notes *notes.Exchange
 
 	queue  queue
 	room   logRoom
@@ -233,6 +236,10 @@ func (s *Server) runReplica(running context.Context) error {
 	ctx := r.ctx
 	defer r.follower.Fail(nil)
 	var loops sync.WaitGroup
+	if board, hasBoard := r.Log.(log.Board); hasBoard {
+		r.notes = notes.New(r.name, board, s)
+		loops.Go(func() { r.notes.Run(ctx) })
+	}
 	loops.Go(r.follow)
 	loops.Go(r.guard.CheckAtStart)
 	found, isAdmitted := r.guard.AwaitAdmission()

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
+	"github.com/spur-search/spur/internal/cluster/catalog/notes"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -41,6 +42,7 @@ func (s *Server) RelayCheckPushes(ctx context.Context, req *wire.AwaitedPushes) 
 }
 
 // relay calls the leader, which passes nothing on in its turn. The call ends with the caller's, so a write that is abandoned is dropped as usual.
+// It goes through etcd while this catalog hears the leader there, and can't call it.
 func relay[Req, Resp any](ctx context.Context, s *Server, method func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (none Resp, _ error) {
 	r, err := s.replica()
 	if err != nil {
@@ -50,5 +52,11 @@ func relay[Req, Resp any](ctx context.Context, s *Server, method func(wire.Catal
 	if time.Since(r.lastApplied()) > 2*heartbeat {
 		return none, follower.ErrNotLeader
 	}
-	return callLeader(ctx, r, method, req)
+	meta := r.state.Meta()
+	if r.notes == nil || !meta.HasFormat(notes.Format) || !r.sought.hasLostLeader(time.Now()) {
+		return callLeader(ctx, r, method, req)
+	}
+	ctx, cancel := context.WithTimeout(ctx, notes.Timeout)
+	defer cancel()
+	return method(r.notes.To(meta.Leader), ctx, req)
 }

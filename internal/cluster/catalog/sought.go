@@ -13,7 +13,7 @@ const (
 	soughtGap = 2 * time.Second
 	// soughtLong tells such a gateway from one that has just started, and tries a follower first.
 	soughtLong = time.Second
-	// A catalog that hasn't reached the leader for leaderLostAfter can relay nothing. It takes over before a shard process beyond the fault is called down.
+	// A catalog that hasn't reached the leader for leaderLostAfter can relay only through etcd, and no reports. It takes over before a shard process beyond the fault is called down.
 	leaderLostAfter = 2 * claimEvery
 )
 
@@ -59,6 +59,12 @@ func (s *sought) noteLeaderReached(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.leaderReached = now
+}
+
+func (s *sought) hasLostLeader(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Sub(s.leaderReached) >= leaderLostAfter
 }
 
 // outdoes reports whether this catalog should take over, as from a leader behind a firewall with only the gateways beside it.

@@ -228,12 +228,15 @@ func read(key, end []byte) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}}
 }
 
-// Trim drops the entries up to and including an epoch. It compacts all of
+// Trim drops the entries up to and including an epoch, and the last note. It compacts all of
 // etcd's history, without which deleted keys keep their space.
 func (l *Etcd) Trim(ctx context.Context, through uint64) error {
 	entries := &pb.DeleteRangeRequest{Key: entryKey(0), RangeEnd: entryKey(min(through, math.MaxUint64-1) + 1)}
 	_, err := askToWrite(ctx, l, writeHedge, func(ctx context.Context, member *memberConn) (struct{}, error) {
 		client := pb.NewKVClient(member)
+		if _, err := client.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: noteKey}); err != nil {
+			return struct{}{}, err
+		}
 		deleted, err := client.DeleteRange(ctx, entries)
 		if err != nil {
 			return struct{}{}, err

@@ -148,7 +148,8 @@ func (f *follower) watch(ctx context.Context, revision int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	events := make(chan *mvccpb.Event)
-	go receive(ctx, f.log.members[f.log.preferred.Load()], revision, events)
+	entries := &pb.WatchCreateRequest{Key: entryKey(0), RangeEnd: entryKey(math.MaxUint64), StartRevision: revision + 1}
+	go receive(ctx, f.log.members[f.log.preferred.Load()], entries, events)
 	check := time.NewTicker(lateCheck)
 	defer check.Stop()
 	heard, due := time.Now(), uint64(0)
@@ -183,17 +184,15 @@ func (f *follower) continues(event *mvccpb.Event) (Entry, bool) {
 	return entry, err == nil && entry.Epoch == f.at.Epoch+1 && entry.Parent == f.at.Hash
 }
 
-// receive sends a watch's events until it fails, and then closes the channel.
-func receive(ctx context.Context, member *memberConn, revision int64, events chan<- *mvccpb.Event) {
+// receive sends a watch's events, but for deletions, until it fails, and then closes the channel.
+func receive(ctx context.Context, member *memberConn, watch *pb.WatchCreateRequest, events chan<- *mvccpb.Event) {
 	defer close(events)
 	stream, err := pb.NewWatchClient(member).Watch(ctx)
 	if err != nil {
 		return
 	}
-	err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: entryKey(0), RangeEnd: entryKey(math.MaxUint64), StartRevision: revision + 1,
-		Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NODELETE},
-	}}})
+	watch.Filters = []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NODELETE}
+	err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watch}})
 	for err == nil {
 		var response *pb.WatchResponse
 		response, err = stream.Recv()

@@ -16,6 +16,7 @@ import (
 //	/spur/head/sealed               once the log has left this etcd: the other one's claim
 //	/spur/claim                     if the log is moving to this etcd, or has: a random id
 //	/spur/copied                    while it is moving here: the last entry so far, as a head
+//	/spur/note                      the last note of the Board, as an entry of epoch 1
 //
 // The format byte is never raised, since no hash covers it: a later release's could not be told from damage. It is payloads that have versions.
 const (
@@ -32,6 +33,7 @@ var (
 	headEnd   = []byte("/spur/head0")
 	claimKey  = []byte("/spur/claim")
 	copiedKey = []byte("/spur/copied")
+	noteKey   = []byte("/spur/note")
 )
 
 const entryPrefix = "/spur/entries/"
