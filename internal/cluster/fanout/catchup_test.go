@@ -112,3 +112,20 @@ func TestAReplicaThatHasTooManyCallsIsLate(t *testing.T) {
 		require.Equal(t, judged{late: all}, judge(t, spread, roundTime, 0))
 	})
 }
+
+// unlinked answers, though its link counts as lost.
+type unlinked struct{ fake }
+
+func (*unlinked) IsCutOff() bool { return true }
+
+// So it is at a gateway that returns from a cut, with its own zone's replicas.
+func TestAReplicaThatIsFarBehindDoesNotKeepARequestFromATwinThatSeemsLost(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		replica := &lagging{lag: paused}
+		route := &Route{Peers: []*Peer{NewPeer("", "", fanouttest.Caller(replica)), NewPeer("", "", fanouttest.Caller(&unlinked{}))}}
+		replica.beginSearch()
+		got := judge(t, &Spread{Route: func(uint32) *Route { return route }, Hedge: delay}, roundTime, 0)
+		require.Empty(t, append(got.missing, got.late...))
+		require.LessOrEqual(t, got.took, CatchUpWait+delay)
+	})
+}

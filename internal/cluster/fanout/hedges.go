@@ -57,8 +57,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		awaitsLog := c.isLastResort && took >= s.hedge && c.peer.lag.hasAny(c.shards) // Its twin is behind too, and may catch up sooner.
-		hedges := j.ruling != ask || awaitsLog || overdue && (stuck || c.spendHedge())
+		hedges := j.ruling != ask || s.mayAwaitLog(c, took) || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			again = append(again, c.groups...)
@@ -73,6 +72,16 @@ func (s *scatterer[Resp]) hedgeLate() {
 	before := len(s.inFlight)
 	s.askAgain(again)
 	hedgedCalls.Add(float64(len(s.inFlight) - before))
+}
+
+// mayAwaitLog reports whether a call to a last resort may be waiting for the log, where any other would have been declined.
+// Its twin is unlikely to answer, but may do so sooner.
+func (s *scatterer[Resp]) mayAwaitLog(c *call, took time.Duration) bool {
+	if !c.isLastResort || took < s.hedge || took < CatchUpWait && !c.peer.lag.hasAny(c.shards) {
+		return false
+	}
+	twin := c.twin()
+	return twin != nil && twin.state() != down
 }
 
 // twin returns the peer that a hedge would ask for most of the call's shards, or nil if none is left.

@@ -404,7 +404,7 @@ func (s *scatterer[Resp]) askAgain(groups []*group) {
 // noteLack records that a call has ended, with an error or none, and left some of the shards unanswered.
 func (g *group) noteLack(c *call) {
 	peer, code := c.peer, status.Code(c.err)
-	if c.err == nil {
+	if c.err == nil || errors.Is(c.err, ErrBehind) {
 		peer.lag.add(g.shards)
 	}
 	switch {
