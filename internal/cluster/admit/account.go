@@ -1,8 +1,9 @@
 package admit
 
 import (
-	"math"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/fading"
 )
 
 const (
@@ -13,22 +14,7 @@ const (
 	pressureMemory = time.Second
 )
 
-// fading is a sum in which what is older counts for ever less.
-type fading struct {
-	memory time.Duration
-	sum    float64
-	asOf   time.Time
-}
-
-// at returns the sum. It has grown by perSecond since it was last asked for.
-func (f *fading) at(now time.Time, perSecond float64) float64 {
-	if now.After(f.asOf) {
-		steady := perSecond * f.memory.Seconds()
-		f.sum = steady + (f.sum-steady)*math.Exp(-float64(now.Sub(f.asOf))/float64(f.memory))
-		f.asOf = now
-	}
-	return f.sum
-}
+var overUsageMemory, overPressureMemory = fading.Exponential(usageMemory), fading.Exponential(pressureMemory)
 
 // account is one caller's. The queue's lock guards it.
 type account struct {
@@ -36,23 +22,26 @@ type account struct {
 	left    time.Time
 	held    holdings
 	waiting [kindCount][]*waiter
-	// open counts its steps that wait or are in flight, and openTime sums their seconds.
-	open     int
-	openTime fading
+	// open counts its steps that wait or are in flight, and openExcess is by how much their recent average exceeds that.
+	open       int
+	openExcess fading.Value
 	// work is in seconds of one core.
-	work fading
+	work fading.Value
+	// refused is when a search of its was last refused.
+	refused time.Time
 	// stranger says that the caller has no token.
 	stranger bool
 }
 
 func newAccount(caller Caller, now time.Time) *account {
-	openTime := fading{memory: pressureMemory, sum: newcomerPressure * pressureMemory.Seconds(), asOf: now}
-	return &account{work: fading{memory: usageMemory}, openTime: openTime, stranger: caller.isAddress()}
+	a := &account{stranger: caller.isAddress()}
+	a.openExcess.Set(newcomerPressure, now)
+	return a
 }
 
 // charge takes a negative amount too, to give back what was reserved and not used.
 func (a *account) charge(work time.Duration, now time.Time) {
-	a.work.sum = max(0, a.work.at(now, 0)+work.Seconds())
+	a.work.Set(max(0, a.work.At(now, overUsageMemory)+work.Seconds()), now)
 }
 
 func (a *account) waiters() (count int) {
@@ -65,8 +54,8 @@ func (a *account) waiters() (count int) {
 func (a *account) standing(now time.Time) standing {
 	return standing{
 		open:        a.open - a.held.steps[long] - a.held.steps[longLowPriority],
-		usuallyOpen: a.openTime.at(now, float64(a.open)) / pressureMemory.Seconds(),
-		used:        a.work.at(now, 0) / usageMemory.Seconds(),
+		usuallyOpen: float64(a.open) + a.openExcess.At(now, overPressureMemory),
+		used:        a.work.At(now, overUsageMemory) / usageMemory.Seconds(),
 		stranger:    a.stranger,
 	}
 }

@@ -54,16 +54,13 @@ type Queue struct {
 	mu sync.Mutex
 	// policy has the cluster's cores, as last reported.
 	policy policy
-	// wide bounds heavy callers' steps in flight, and while light callers search, window bounds their brief ones.
-	wide, window limit
-	intake       intake
-	pushes       pushCeiling
-	// load and catalogWait are the last that were reported, and coreWait says how long work waits for this gateway's cores.
-	load        Load
-	catalogWait time.Duration
-	coreWait    func() time.Duration
-	// turnedAway is when a search was last refused.
-	turnedAway time.Time
+	gauge  gauge
+	intake intake
+	pushes pushCeiling
+	// coreWait says how long work waits for this gateway's cores.
+	coreWait func() time.Duration
+	// heavySince is when a heavy caller's step last began with none in flight.
+	heavySince time.Time
 	held       holdings
 	// holders are the tickets that have memory and a client.
 	holders map[*Ticket]struct{}
@@ -76,10 +73,6 @@ type Queue struct {
 	present []*account
 	// lastLight holds the last two callers who had a step at high priority.
 	lastLight [2]sighting
-	// highWaits and lowWaits say how often such work has lately waited long.
-	highWaits, lowWaits frequency
-	// lineWaits says how often a wide round has met a wait of lineWait.
-	lineWaits frequency
 	timer     *time.Timer
 	// charged is all the work that was settled.
 	charged time.Duration
@@ -93,9 +86,8 @@ type sighting struct {
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
 	return &Queue{
-		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, intake: newIntake(), coreWait: func() time.Duration { return 0 },
-		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
-		lineWaits: frequency{silence: wideSilence},
+		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, gauge: newGauge(), coreWait: func() time.Duration { return 0 },
+		memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
 	}
 }
 
@@ -128,8 +120,8 @@ type State struct {
 func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	limit, delay := q.intake.at(time.Now())
-	return State{Waiting: q.waiting.steps, Memory: q.held.memory, Charged: q.charged, InFlight: q.held.briefSteps(), Limit: limit, Delay: delay}
+	load := q.gauge.at(time.Now())
+	return State{Waiting: q.waiting.steps, Memory: q.held.memory, Charged: q.charged, InFlight: q.held.briefSteps(), Limit: load.places, Delay: load.delay}
 }
 
 // judge gives a caller's need its kind.
@@ -139,7 +131,7 @@ func (q *Queue) judge(t *Ticket, need Need, now time.Time) step {
 	}
 	a := t.account
 	heavy := q.isHeavy(a, t.isSearch && !need.Background, now)
-	s := step{Need: need, kind: highPriority, arrived: now}
+	s := step{Need: need, kind: highPriority, arrived: now, isHasty: now.Sub(a.refused) < hastyReturn}
 	switch {
 	case need.Background && heavy:
 		s.kind = longLowPriority
@@ -178,13 +170,13 @@ func (q *Queue) isHeavy(a *account, boundByIntake bool, now time.Time) bool {
 
 // countOpen adds one to a caller's open steps, or with a sign of -1 takes it out.
 func (q *Queue) countOpen(a *account, sign int, now time.Time) {
-	a.openTime.at(now, float64(a.open))
+	a.openExcess.Add(-float64(sign), now, overPressureMemory) // The average itself doesn't leap.
 	if a.open == 0 {
 		q.present = append(q.present, a)
 	}
 	a.open += sign
 	if sign > 0 {
-		a.openTime.sum += leastOpen.Seconds()
+		a.openExcess.Add(leastOpen.Seconds()/pressureMemory.Seconds(), now, overPressureMemory)
 	}
 	if a.open == 0 {
 		i := slices.Index(q.present, a)
@@ -198,7 +190,7 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 	// The first requests of a caller's own flood looked light.
 	isOther := func(light sighting) bool { return light.account != a && now.Sub(light.at) < contention }
 	switch {
-	case own >= int(q.wide.at(now))-all:
+	case own >= q.heavyLimit(now)-all:
 		return false
 	case urgent || !slices.ContainsFunc(q.lastLight[:], isOther):
 		return true
@@ -207,7 +199,7 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 	case k == longLowPriority:
 		return own < q.policy.longWindow()-all
 	default:
-		window := int(q.window.at(now))
+		window := q.window(now)
 		return all < window && own < window/windowParts
 	}
 }
@@ -231,9 +223,12 @@ func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 
 func (q *Queue) hasCrowd() bool { return len(q.present) > q.policy.crowd() }
 
+// hasWaitingCrowd reports whether a crowd's ordinary searches wait here. A flood of costly ones is no overload, and is left to wait.
+func (q *Queue) hasWaitingCrowd() bool { return q.hasCrowd() && q.waiting.isOrdinary() }
+
 // isFilledByACrowd reports whether many callers' searches at high priority keep the shards' cores full.
 func (q *Queue) isFilledByACrowd(now time.Time) bool {
-	return q.hasCrowd() && q.highWaits.isUsual(now)
+	return q.hasCrowd() && q.gauge.at(now).fillsCores()
 }
 
 // roomForLongWork returns how much of it may be in flight. More would use up its time in waiting on the shards.

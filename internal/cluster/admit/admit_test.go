@@ -42,7 +42,8 @@ func withEightCores() *Queue {
 func report(q *Queue, wait, lasting time.Duration) {
 	for range lasting / (10 * time.Millisecond) {
 		time.Sleep(10 * time.Millisecond)
-		q.Report(Load{Cores: q.Cores(), HighPriorityWait: wait, LowPriorityWait: wait})
+		delay := wait * (toleratedDelay / longWait)
+		q.Report(Load{Cores: q.Cores(), HighPriorityWait: wait, LowPriorityWait: wait, BusierWait: delay, Delays: Delays{InFlight: mostInFlight, Shards: delay}})
 	}
 }
 
@@ -74,7 +75,7 @@ func TestBurstsBetweenSilencesKeepTheLimit(t *testing.T) {
 			time.Sleep(300 * time.Millisecond)
 			q.Report(Load{Cores: 8})
 		}
-		require.False(t, q.Overloaded())
+		require.False(t, q.IsOverloaded())
 		for range 500 {
 			enter(t, q, user("caller"), brief)
 		}
@@ -85,9 +86,9 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		overload(q)
-		require.True(t, q.Overloaded())
+		require.True(t, q.IsOverloaded())
 		time.Sleep(time.Second)
-		require.False(t, q.Overloaded())
+		require.False(t, q.IsOverloaded())
 		for range 500 {
 			enter(t, q, user("caller"), brief)
 		}
@@ -98,11 +99,11 @@ func TestOnlyLastingWaitsAtHighPriorityAreOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		report(q, longWait, 100*time.Millisecond)
-		require.False(t, q.Overloaded())
+		require.False(t, q.IsOverloaded())
 		overload(q)
-		require.True(t, q.Overloaded())
+		require.True(t, q.IsOverloaded())
 		report(q, 0, 300*time.Millisecond)
-		require.False(t, q.Overloaded())
+		require.False(t, q.IsOverloaded())
 	})
 }
 
@@ -350,8 +351,8 @@ func TestHeavyCallersWaitHereWhenTheirWorkWaitsInTheShards(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		_, lowPriority := flood(t, q, user("heavy"))
-		require.Equal(t, leastWide/2, lowPriority)
-		require.False(t, q.Overloaded())
+		require.Equal(t, leastHeavy/2, lowPriority)
+		require.False(t, q.IsOverloaded())
 	})
 }
 

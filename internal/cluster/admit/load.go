@@ -1,30 +1,40 @@
 package admit
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
 
 const (
+	// toleratedDelay is where an overload settles. A whole search then takes under twice that at the median, and
+	// about the default timeout at p99. At the peak, the widest cluster has a third of it, or two thirds without a zone.
+	toleratedDelay = 200 * time.Millisecond
+	longDelay      = toleratedDelay * 3 / 4
+	// toleratedLine is the same for the slowest call of a round, if every recent round has met it.
+	toleratedLine = 250 * time.Millisecond
+	// The limit is at most mostGrowth times what was in flight. So a surge meets it before any answer has told of the surge.
+	mostGrowth = 4
+	shortDelay = toleratedDelay / mostGrowth
+
 	// longWait is the wait for a shard's core from which more requests only make all slower. It is a few allowances.
 	longWait = 10 * time.Millisecond
+	// noticedWait is the wait that heavy callers may cause at the shards while light ones search, and noticedOwnWait in this gateway.
+	noticedWait, noticedOwnWait = time.Millisecond, 5 * time.Millisecond
 	// lineWait is about as long as a round on one gateway's range takes in a wide cluster.
 	lineWait = 50 * time.Millisecond
 	// mostInFlight is twice what a gateway would have in flight at peak if every search took its whole timeout.
 	mostInFlight = 2048
-	// Half of leastWide keeps the cores full, and one caller may have half of a limit.
-	leastWide = 32
-	// Busy cores bring a report every few milliseconds. After a whole doubling with none, a limit rises this many
-	// times as fast, so that a burst behind a slow network is let in well within its patience.
-	silentSpeedUp = 3
-	// reportLasts outlasts a round of the default timeout. Shards that are too busy to answer report nothing.
-	reportLasts = 2 * time.Second
+	// Half of leastHeavy keeps the cores full, and one caller may have half of a limit.
+	leastHeavy = 32
+	// Busy cores bring a report every few milliseconds. After a silence of usualSilence, heavy callers' places double in each
+	// silentDoubling, so that a burst behind a slow network is let in well within its patience.
+	usualSilence, silentDoubling = 50 * time.Millisecond, 15 * time.Millisecond
 )
 
-// Load is what shard processes said with an answer.
+// Load is what one round has met.
 type Load struct {
-	// Cores is the cluster's.
+	Delays
+	// Cores is the cluster's. It is zero if no process has answered, and the waits are then unknown.
 	Cores float64
 	// HighPriorityWait and LowPriorityWait are how long such work waits for a core, in the median process. A few slow ones aren't an overloaded cluster.
 	HighPriorityWait, LowPriorityWait time.Duration
@@ -32,25 +42,83 @@ type Load struct {
 	BusierWait time.Duration
 	// LongestWait is that of the busiest process whose answer was needed.
 	LongestWait time.Duration
-	// IsWide is as in Delays.
+	// IsWide says that the round asked nearly all of the cluster's shards.
 	IsWide bool
 }
 
-// Report takes a load.
+// Delays is how long a request has waited. None holds any work on the request itself.
+type Delays struct {
+	// InFlight is the request's Ticket.InFlight. If it is zero, the delays don't count.
+	InFlight int
+	Catalog  time.Duration
+	// Most calls of a round waited no longer than Shards. Slowest is the longest wait for an answer that was needed.
+	Shards, Slowest time.Duration
+}
+
+// state is all that a queue knows of the cluster's load. The gauge computes it on each report, and each limit is a function of it.
+type state struct {
+	// delay is how long searches spend in queues. With places of them in flight, it would be toleratedDelay.
+	delay  time.Duration
+	places float64
+	// longestWait is for the cores of the busiest process that a wide round needs.
+	longestWait time.Duration
+	// strain is the longest of the searches' waits, as a multiple of that from which pushes give way.
+	strain           float64
+	waitsForOwnCores bool
+	cores
+}
+
+// cores is the part of the state that long steps report too. Its waits are those of the median shard process.
+type cores struct {
+	// coreWait is at high priority, and spareWait at low, with heavy of the heavy callers' steps in flight. ownWait is in this gateway.
+	coreWait, spareWait, ownWait time.Duration
+	heavy                        int
+	// longestSpareWait is the most that any recent round has met.
+	longestSpareWait time.Duration
+}
+
+// hasQueue reports whether searches wait about as long as they may, and cores explain it or the intake has had to hold some back.
+func (s state) hasQueue(areHeld bool) bool {
+	return s.delay >= longDelay && (areHeld || s.fillsCores())
+}
+
+func (s state) fillsCores() bool { return s.coreWait >= longWait }
+
+func (s state) lacksSpareCores() bool { return s.spareWait >= longWait }
+
+// heavyPlaces returns how many steps heavy callers could have in flight, if a wait should be only half of what is tolerated.
+func (s state) heavyPlaces(wait, tolerated time.Duration) float64 {
+	return float64(s.heavy+1) * float64(tolerated/2) / float64(max(1, wait))
+}
+
+// Report takes what a round has met.
 func (q *Queue) Report(load Load) {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.policy.cores = load.Cores
-	q.window.least = float64(q.policy.window())
-	q.wide.report(load.LowPriorityWait, now)
-	q.window.report(load.LowPriorityWait, now)
-	q.load = load
-	q.highWaits.add(load.HighPriorityWait >= longWait, now)
-	q.lowWaits.add(load.LowPriorityWait >= longWait, now)
-	if load.IsWide {
-		q.lineWaits.add(load.LongestWait >= lineWait, now)
+	if load.Cores > 0 {
+		q.policy.cores = load.Cores
 	}
+	q.gauge.take(load, q.coreWait(), q.held.heavySteps(), now)
+}
+
+// CountGateways says how many gateways share the shards, with this one.
+func (q *Queue) CountGateways(gateways int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.gauge.countGateways(gateways)
+}
+
+// IsOverloaded reports whether searches want more than the cluster can do.
+func (q *Queue) IsOverloaded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.isOverloaded(time.Now())
+}
+
+// isOverloaded also counts a crowd of ordinary searches that is being turned away. Few of it have high priority, so it waits here and not at the shards.
+func (q *Queue) isOverloaded(now time.Time) bool {
+	return q.gauge.at(now).hasQueue(now.Sub(q.intake.lastHeld) < signLasts) || q.hasWaitingCrowd() && now.Sub(q.intake.lastRefused) < contention
 }
 
 // WaitsForShardCores reports whether most wide rounds have lately stood in a long line for some process's cores.
@@ -58,101 +126,29 @@ func (q *Queue) Report(load Load) {
 func (q *Queue) WaitsForShardCores() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.lineWaits.isUsual(time.Now())
+	return q.gauge.at(time.Now()).longestWait >= lineWait
 }
 
-// Overloaded reports whether even light callers' work has lately been waiting for the cluster's cores, or at the intake.
-func (q *Queue) Overloaded() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	now := time.Now()
-	return q.highWaits.isUsual(now) || q.intake.isFull(now)
+// heavyLimit bounds heavy callers' steps in flight. It keeps the cores full, and no more.
+func (q *Queue) heavyLimit(now time.Time) int {
+	load := q.gauge.at(now)
+	return q.growInSilence(max(leastHeavy, load.heavyPlaces(load.spareWait, longWait)), now)
 }
 
-const (
-	// A frequency is averaged over about so many reports.
-	averagedOver = 32
-	// Each silence of calmSilence counts as a report in which nothing held. So shards that fall silent after an overload aren't taken for busy.
-	calmSilence = 30 * time.Millisecond
-	// wideSilence takes its place for wide rounds, of which one gateway among many has only a few each second.
-	wideSilence = 300 * time.Millisecond
-)
-
-// frequency is the part of recent reports in which something held.
-type frequency struct {
-	// silence, unless it is zero, replaces calmSilence.
-	silence    time.Duration
-	part       float64
-	lastReport time.Time
+// window bounds their brief steps while light callers search. It stays narrow unless work seldom waits at all, as when
+// steps are slow because of the network or a silent shard. It grows only with what is in use, so that a new flood finds it narrow.
+func (q *Queue) window(now time.Time) int {
+	load := q.gauge.at(now)
+	// Heavy steps take this process's cores too, which know no priority.
+	places := min(load.heavyPlaces(load.spareWait, noticedWait), load.heavyPlaces(load.ownWait, noticedOwnWait), float64(mostGrowth*load.heavy))
+	return q.growInSilence(max(float64(q.policy.window()), places), now)
 }
 
-func (f *frequency) at(now time.Time) float64 {
-	silences := now.Sub(f.lastReport) / cmp.Or(f.silence, calmSilence)
-	return f.part * math.Pow(1-1.0/averagedOver, float64(silences))
-}
-
-func (f *frequency) add(holds bool, now time.Time) {
-	f.part = f.at(now) * (1 - 1.0/averagedOver)
-	f.lastReport = now
-	if holds {
-		f.part += 1.0 / averagedOver
+// growInSilence raises a limit while heavy steps are in flight and nothing is reported, once the last known queue has had time to drain.
+func (q *Queue) growInSilence(places float64, now time.Time) int {
+	silence := min(now.Sub(q.gauge.spare.latest()), now.Sub(q.heavySince)) - usualSilence - q.gauge.at(now).spareWait
+	if q.held.heavySteps() > 0 && silence > 0 {
+		places *= math.Exp2(float64(silence) / float64(silentDoubling))
 	}
+	return int(min(mostInFlight, places))
 }
-
-func (f *frequency) isUsual(now time.Time) bool { return f.at(now) > 0.5 }
-
-func (f *frequency) isFrequent(now time.Time) bool { return f.at(now) > 0.1 }
-
-// limit bounds heavy callers' steps in flight. It falls while work waits for cores, and otherwise rises. It changes with time
-// and not with the number of reports. So a burst of reports lowers it only a little,
-// and it recovers even while a slow network brings no answers.
-type limit struct {
-	least             float64
-	halving, doubling time.Duration
-	// tolerated is the wait for a core from which it falls.
-	tolerated time.Duration
-
-	value        float64
-	asOf         time.Time
-	fallingUntil time.Time
-}
-
-// newWideLimit keeps the cores full, and no more.
-func newWideLimit() limit {
-	return limit{least: leastWide, halving: 100 * time.Millisecond, doubling: 100 * time.Millisecond, tolerated: longWait, value: mostInFlight}
-}
-
-// newWindow stays narrow unless work seldom waits at all, as when steps are slow because of the network or a silent shard.
-func newWindow() limit {
-	return limit{least: leastWindow, halving: 25 * time.Millisecond, doubling: 50 * time.Millisecond, tolerated: time.Millisecond}
-}
-
-func (l *limit) at(now time.Time) float64 {
-	if now.After(l.asOf) {
-		passed := now.Sub(l.asOf)
-		falling := min(passed, max(0, l.fallingUntil.Sub(l.asOf)))
-		l.value = max(l.least, l.value/growth(falling, l.halving))
-		silent := min(passed, max(0, now.Sub(l.fallingUntil)-l.doubling))
-		rising := passed - falling + (silentSpeedUp-1)*silent
-		l.value = min(mostInFlight, l.value*growth(rising, l.doubling))
-		l.asOf = now
-	}
-	return l.value
-}
-
-func growth(over, doubling time.Duration) float64 {
-	return math.Exp2(float64(over) / float64(doubling))
-}
-
-// report takes how long work has just waited for a core. If no other report follows, it holds for half of a halving,
-// or for as long as that queue needs to drain. Among many gateways, each gets few reports.
-func (l *limit) report(wait time.Duration, now time.Time) {
-	l.at(now)
-	l.fallingUntil = now
-	if wait >= l.tolerated {
-		l.fallingUntil = now.Add(min(max(l.halving/2, wait), reportLasts))
-	}
-}
-
-// lowerTo takes away what is over a bound.
-func (l *limit) lowerTo(most int, now time.Time) { l.value = min(l.at(now), float64(most)) }

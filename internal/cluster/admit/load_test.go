@@ -14,12 +14,12 @@ func TestOneGatewayOfManyKnowsWhenMostWideRoundsWaitForCores(t *testing.T) {
 		q := New()
 		waitsAfter := func(waitingOfTen int) bool {
 			for round := range 100 {
-				load := Load{Cores: 500, IsWide: true}
+				load := Load{Cores: 500, IsWide: true, Delays: Delays{InFlight: 1}}
 				if round%10 < waitingOfTen {
 					load.LongestWait = lineWait
 				}
 				q.Report(load)
-				q.Report(Load{Cores: 500})
+				q.Report(Load{Cores: 500, Delays: Delays{InFlight: 1}})
 				time.Sleep(100 * time.Millisecond)
 			}
 			return q.WaitsForShardCores()

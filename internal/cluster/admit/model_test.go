@@ -324,7 +324,7 @@ func (m *model) narrowRound(own turn, ticket *Ticket, number int, begin, way tim
 	delay := way + m.book(&m.shards[m.machines/2+number%(m.machines/2)], m.shard.search)
 	m.locked(func() { delay += m.distance })
 	own.sleep(delay)
-	ticket.Observe(Delays{Catalog: begin, Shards: delay, Slowest: delay})
+	ticket.q.Report(Load{Delays: Delays{InFlight: ticket.InFlight(), Catalog: begin, Shards: delay, Slowest: delay}})
 }
 
 // round asks every machine, and reports as a searcher does. Further work has low priority, and so has all of a heavy caller's.
@@ -380,6 +380,6 @@ func (m *model) round(own turn, gateway int, ticket *Ticket, begin, way, further
 	m.locked(func() { s := &m.shards[0]; lowWait = s.low() + min(4*s.low(), s.high*s.low()/time.Millisecond) })
 	load := Load{Cores: m.clusterCores(), HighPriorityWait: waits[m.machines/2], BusierWait: waits[last*19/20]}
 	load.LowPriorityWait = load.HighPriorityWait + lowWait
+	load.IsWide, load.Delays = true, Delays{InFlight: ticket.InFlight(), Catalog: begin, Shards: delays[last*31/32], Slowest: longest}
 	m.queues[gateway].Report(load)
-	ticket.Observe(Delays{Catalog: begin, Shards: delays[last*31/32], Slowest: longest, IsWide: true})
 }

@@ -21,6 +21,8 @@ const (
 	pushesGentlestFall, pushesSteepestFall, pushesRise = 0.9, 0.5, 1.2
 	// leastPushesPerCore a second take under a tenth of it, and let the largest cluster take the peak's pushes without a zone.
 	leastPushesPerCore = 25
+	// Where that tenth decides whether searches are refused, a flood of pushes keeps only one part in lastResort of it.
+	lastResort = 5
 	// Beside many searches, the ceiling is at most unusedBy times what is used.
 	unusedBy = 3
 	// Those that had begun end within pushesEnd.
@@ -33,7 +35,8 @@ const (
 //
 // Most of a push's work waits until the process is idle, but that in net/http and in the garbage collector can't. So the
 // ceiling falls for as long as searches wait, and rises again when they don't. It goes by the median of each step, so one stall slows nothing.
-// It is a rate, since a push goes on taking the shards' cores after it has ended here. No search is shed until it can fall no further.
+// It is a rate, since a push goes on taking the shards' cores after it has ended here. No search is refused until it is at the least rate.
+// A flood then falls further, for as long as that could spare all searches. An overload that it can't mend leaves it the least rate.
 type pushCeiling struct {
 	// turns is nil while there is no ceiling.
 	turns *rate.Limiter
@@ -55,6 +58,8 @@ type searchState struct {
 	areMany, areHeld bool
 	// fillCores says that their later rounds wait for cores, or a crowd of them for places.
 	fillCores bool
+	// nearlyFit says that they are overloaded by less than the pushes' least rate takes.
+	nearlyFit bool
 }
 
 // Watch has pushes give way to searches that wait for this gateway's cores. Call it before any other method.
@@ -73,13 +78,10 @@ func (q *Queue) AwaitPushTurn(ctx context.Context) error {
 
 // pacePushes is called as each search arrives.
 func (q *Queue) pacePushes(now time.Time) {
-	_, delay := q.intake.at(now)
-	strain := max(float64(q.coreWait())/float64(gatewayWait), float64(delay)/float64(pushDelay))
-	if now.Sub(q.highWaits.lastReport) < sampleLasts {
-		strain = max(strain, float64(max(q.load.BusierWait, q.catalogWait))/float64(othersWait))
-	}
-	// Few of a crowd have high priority, so it waits here and not at the shards.
-	crowdWaits := q.hasCrowd() && q.waiting.isOrdinary()
+	load := q.gauge.at(now)
+	// The gateway's own wait needs no report, which a flood of pushes may keep from coming.
+	strain := max(load.strain, float64(q.coreWait())/float64(gatewayWait))
+	crowdWaits := q.hasWaitingCrowd()
 	if crowdWaits || q.isFilledByACrowd(now) {
 		strain = max(strain, 2)
 	}
@@ -91,9 +93,10 @@ func (q *Queue) pacePushes(now time.Time) {
 	}
 	slices.Sort(p.strains)
 	p.endStep(searchState{
-		strain: p.strains[len(p.strains)/2], areHeld: q.intake.isFull(now) || crowdWaits,
-		areMany:   float64(len(p.strains)*q.intake.gateways) > leastRate*lasted.Seconds(),
-		fillCores: q.lowWaits.isFrequent(now) || crowdWaits,
+		strain: p.strains[len(p.strains)/2], areHeld: q.isOverloaded(now) || crowdWaits,
+		areMany:   float64(len(p.strains)*q.gauge.gateways) > leastRate*lasted.Seconds(),
+		nearlyFit: q.isOverloaded(now) && q.hasSmallExcess(now),
+		fillCores: load.longestSpareWait >= longWait || crowdWaits,
 	}, now)
 }
 
@@ -124,6 +127,10 @@ func (p *pushCeiling) endStep(searches searchState, now time.Time) {
 	if searches.strain <= 1 {
 		p.longSteps = 0
 	}
+	floor := least
+	if searches.nearlyFit && p.turns != nil && p.turns.TokensAt(now) < 0 {
+		floor /= lastResort
+	}
 	ample := unusedBy * max(used, least)
 	if searches.areMany && searches.fillCores {
 		ample = unusedBy * least
@@ -134,7 +141,9 @@ func (p *pushCeiling) endStep(searches searchState, now time.Time) {
 		if p.longSteps >= 2*lastingSteps {
 			fall *= fall
 		}
-		p.set(max(least, fall*ceiling), now)
+		p.set(max(floor, fall*ceiling), now)
+	case p.turns != nil && ceiling < floor:
+		p.set(floor, now)
 	case searches.areMany && (p.turns == nil || ceiling >= ample):
 		// A flood can then only grow step by step. Shards must index all that it brings before a wait shows.
 		p.set(ample, now)

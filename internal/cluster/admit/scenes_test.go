@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -59,6 +58,7 @@ func TestThreeTimesTheCapacityGetsNineTenthsOfItAndQuickRefusals(t *testing.T) {
 				require.Greater(t, len(got.good), c.capacity*sceneSeconds*9/10)
 				require.Zero(t, got.late)
 				require.Less(t, quantile(got.refusals, c.quick), longestLine)
+				require.Zero(t, quantile(got.refusals, 0.5), "most refusals come at once")
 				require.Zero(t, got.after.Delay)
 			})
 		}
@@ -290,12 +290,13 @@ func TestLongStepsWaitHereWhileACrowdFillsTheCores(t *testing.T) {
 }
 
 func TestNoSearchIsRefusedForPushesOnCoresThatWereNearlyFull(t *testing.T) {
-	knownbug.Expect(t, "pushes at their least rate can tip cores that were nearly full", "searches were refused")
 	got := small.with(func(s *scene) {
 		s.before, s.searches, s.pushes, s.length = 480, 480, 2000, 3*s.length
 		s.gateway = station{search: 2 * time.Millisecond, push: 4 * time.Millisecond}
 	}).play(t)
 	require.Zero(t, len(got.refusals), "searches were refused")
+	require.Zero(t, got.late)
+	require.Greater(t, got.pushed, 3*sceneSeconds*leastPushesPerCore/lastResort)
 }
 
 func TestAFloodOfCostlySearchesHoldsUpNoOrdinaryOne(t *testing.T) {
@@ -319,4 +320,22 @@ func TestALoneCallerWhoFloodsGetsTheCapacity(t *testing.T) {
 			require.Greater(t, len(got.good), 500*sceneSeconds*9/10)
 		})
 	}
+}
+
+// A client that ignores Retry-After would otherwise spend a gateway's cores on its refusals.
+func TestACallerWhoReturnsAtOnceIsNotRefusedAtOnceAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, search, hasty := withEightCores(), Need{Work: brief.Work, Begins: true}, new(outcomes)
+		q.CountGateways(10)
+		for i := range 50 {
+			askInTurns(t, q, user(fmt.Sprint(i)), search, time.Second, hasty)
+		}
+		const seconds = 5
+		for range seconds * 100 {
+			time.Sleep(10 * time.Millisecond)
+			q.Report(Load{Cores: 8, BusierWait: time.Second, Delays: Delays{InFlight: 1, Shards: time.Second}})
+		}
+		require.Positive(t, hasty.refused.Load())
+		require.LessOrEqual(t, hasty.refused.Load(), int32(50*seconds*2*time.Second/hastyReturn))
+	})
 }

@@ -30,6 +30,8 @@ type step struct {
 	Need
 	kind    kind
 	arrived time.Time
+	// isHasty says that its caller has returned within hastyReturn.
+	isHasty bool
 	// isDemoted is set by IsLowPriority.
 	isDemoted bool
 }
@@ -42,6 +44,8 @@ type holdings struct {
 }
 
 func (h *holdings) briefSteps() int { return h.steps[highPriority] + h.steps[lowPriority] }
+
+func (h *holdings) heavySteps() int { return h.steps[lowPriority] + h.steps[longLowPriority] }
 
 // Ticket is what one request holds. A request that works in steps, as an export does, calls
 // Settle after each and Reserve before the next. Steps that run side by side need a ticket each.
@@ -110,7 +114,15 @@ func (t *Ticket) IsLowPriority() bool {
 func (t *Ticket) MayWait() bool {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
-	return (t.step.Background || t.step.kind == lowPriority || t.step.isDemoted) && t.q.lowWaits.isUsual(time.Now())
+	return (t.step.Background || t.step.kind == lowPriority || t.step.isDemoted) && t.q.gauge.at(time.Now()).lacksSpareCores()
+}
+
+// InFlight returns how many brief steps were in flight once the last step had begun, or 0 if that is a long one.
+func (t *Ticket) InFlight() int {
+	if t.step.Background {
+		return 0
+	}
+	return t.inFlight
 }
 
 // take begins a step. The caller holds the lock.
@@ -118,12 +130,15 @@ func (t *Ticket) take(s step, now time.Time) {
 	t.begun = true
 	t.holdMemory(s.Memory)
 	if s.Begins {
-		t.q.intake.take(now)
+		t.q.intake.begun.Add(1, now, overLongestLine)
 	}
 	if s.Work > 0 {
 		// A long step books no more than the caller's share of the backlog, which leaves room for others.
 		s.Work = min(s.Work, time.Duration(cost.Share(t.q.policy.cores)*float64(backlog)))
 		t.step = s
+		if t.q.held.heavySteps() == 0 {
+			t.q.heavySince = now
+		}
 		t.holdStep(1)
 		t.inFlight = t.q.held.briefSteps()
 		t.account.charge(s.Work, now)

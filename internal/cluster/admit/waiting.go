@@ -84,16 +84,10 @@ func (q *Queue) dispatchLater() {
 	if q.timer != nil {
 		return
 	}
-	due := time.Now().Add(recheck)
 	q.timer = time.AfterFunc(recheck, func() {
 		now := time.Now()
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		// Heavy steps take this process's cores too, which know no priority.
-		late := now.Sub(due)
-		if late >= recheck {
-			q.window.report(late, now)
-		}
 		q.timer = nil
 		q.dropStalls(now)
 		q.shed(now)
@@ -160,11 +154,6 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 		q.countOpen(t.account, 1, now)
 	}
 	s := q.judge(t, need, now)
-	// What isn't in use is taken away, but for room to grow, so that a new flood finds the window narrow.
-	q.window.lowerTo(max(q.policy.window(), 3*q.held.steps[lowPriority]), now)
-	if q.isOverrun(now) { // Otherwise the whole line would be let in at once, when the last light caller has joined the crowd.
-		q.wide.lowerTo(max(leastWide, 3*q.held.steps[lowPriority]), now)
-	}
 	// A step that fits while others of its kind wait goes through dispatch, which may put those first.
 	fits := q.fits(t.account, s, false, now)
 	if fits && len(q.lines[s.kind]) == 0 {
@@ -172,7 +161,7 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 		q.mu.Unlock()
 		return nil
 	}
-	if !t.begun && t.account.waiters() >= mostWaiting-q.waiting.steps {
+	if !t.begun && t.account.waiters() >= mostWaiting-q.waiting.steps || s.Begins && !fits && q.refusesAtOnce(t.account, s, now) {
 		defer q.mu.Unlock()
 		return q.refuse(t.account, s)
 	}
@@ -201,11 +190,12 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 
 // refuse ends a step that hasn't begun.
 func (q *Queue) refuse(a *account, s step) error {
+	now := time.Now()
 	if s.Begins {
-		q.turnedAway = time.Now()
+		q.noteRefusal(a, s, now)
 	}
 	if s.Work > 0 {
-		q.countOpen(a, -1, time.Now())
+		q.countOpen(a, -1, now)
 	}
 	if a.tickets > 1 {
 		return errShareUsed

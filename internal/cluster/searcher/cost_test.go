@@ -75,7 +75,7 @@ func TestAFetchThatTimesOutInOverloadIsNoMissingShard(t *testing.T) {
 		w.beforeFetch = func() {
 			for range 95 {
 				time.Sleep(10 * time.Millisecond)
-				queue.Report(admit.Load{Cores: 8, HighPriorityWait: time.Second})
+				queue.Report(admit.Load{Cores: 8, HighPriorityWait: time.Second, BusierWait: time.Second, Delays: admit.Delays{InFlight: 100, Shards: time.Second}})
 			}
 			w.down[0] = true
 		}

@@ -99,19 +99,19 @@ func (d *driver) stepView(view *wire.View) *wire.View {
 	return view.WithLowPriority(d.ticket.IsLowPriority())
 }
 
-// observe tells the queue how long the request has waited for the catalog, and for the calls of a round.
+// delaysOf returns how long the request has waited for the catalog, and for the calls of a round.
 //
 // A round waits for its slowest call, and slow machines fill first, so the median call may meet no queue in an overload.
 // But a few sick machines are no overload. So the slowest call is told apart, and one in 32 in a wide round.
-func (d *driver) observe(delaysUs []uint64, isWide bool) {
+func (d *driver) delaysOf(delaysUs []uint64) admit.Delays {
 	if len(delaysUs) == 0 {
-		return
+		return admit.Delays{}
 	}
 	slices.Sort(delaysUs)
 	last := len(delaysUs) - 1
-	d.ticket.Observe(admit.Delays{
-		Catalog: d.catalogDelay, Shards: microseconds(delaysUs[last*31/32]), Slowest: microseconds(delaysUs[last]), IsWide: isWide,
-	})
+	return admit.Delays{
+		InFlight: d.ticket.InFlight(), Catalog: d.catalogDelay, Shards: microseconds(delaysUs[last*31/32]), Slowest: microseconds(delaysUs[last]),
+	}
 }
 
 // renew gives the request a new deadline, for a step that isn't bound by the first.
@@ -186,7 +186,7 @@ func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func
 	// A heavy caller's step gets only spare cores. If no shard had any, none has reported the wait either.
 	hadNoTurn := d.ticket.IsLowPriority() && len(resp.GetAnswered()) == 0
 	switch {
-	case timedOut && d.queue.Overloaded(), someLate && (d.ticket.MayWait() || hadNoTurn):
+	case timedOut && d.queue.IsOverloaded(), someLate && (d.ticket.MayWait() || hadNoTurn):
 		return resp, nil, admit.ErrOverloaded
 	case someLate:
 		missing.AndNot(roaring.BitmapOf(verdict.Late...))

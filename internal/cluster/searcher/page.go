@@ -183,7 +183,7 @@ func (p *page) gather() error {
 		return err
 	}
 	err := p.refuseIfHopeless(p.findHits())
-	if err == nil && p.gaps.outOfBudget && len(p.hits) == 0 && p.Queue.IsShedding() {
+	if err == nil && p.gaps.outOfBudget && len(p.hits) == 0 && p.Queue.IsOverloaded() {
 		return admit.ErrOverloaded // It is the cluster that had no time, so the caller should try again and not narrow the query.
 	}
 	return err

@@ -211,7 +211,7 @@ func (j *job) errUnfinishedSum(charged, timeout time.Duration, ifTooBroad string
 	switch {
 	case charged >= j.mostForSum(timeout)/explainingShare:
 		return api.Errorf(api.CodeTooBroad, ifTooBroad, "too many patches may match to go through them all in time")
-	case j.Queue.IsShedding():
+	case j.Queue.IsOverloaded():
 		return admit.ErrOverloaded
 	}
 	return errLate

@@ -134,8 +134,9 @@ func TestALiteralOnSmallShardsBeginsOnItsOwnRangeOnlyWhileWideRoundsWaitForCores
 			synctest.Test(t, func(t *testing.T) {
 				w := &sizedWorld{world: newWorld(shards, 3000)}
 				s := New(Config{Catalog: w, Shards: w, OwnRange: c.ownRange, Queue: admit.New()})
-				c.load.Cores = shards
+				c.load.Cores, c.load.InFlight = shards, 1
 				for range 100 {
+					time.Sleep(20 * time.Millisecond)
 					s.Queue.Report(c.load)
 				}
 				// The second search comes when the line has long gone.
@@ -169,7 +170,8 @@ func TestNeighboursThatHaveTheBestHitsLoseNoOthers(t *testing.T) {
 		slices.Sort(best)
 		s := New(Config{Catalog: w, Shards: w, OwnRange: func([]uint32) []uint32 { return slices.Compact(best) }, Queue: admit.New()})
 		for range 100 {
-			s.Queue.Report(admit.Load{Cores: manyShards, LongestWait: time.Second, IsWide: true})
+			time.Sleep(20 * time.Millisecond)
+			s.Queue.Report(admit.Load{Cores: manyShards, LongestWait: time.Second, IsWide: true, Delays: admit.Delays{InFlight: 1}})
 		}
 		w.checkFirstPage(t, s, "needle", 1000)
 		require.Greater(t, len(w.rounds), 2)

@@ -197,17 +197,17 @@ func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found,
 		return found, nil, errUnconfirmed
 	}
 	d.charged += time.Duration(found.Processes())*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
-	isWide := 10*len(req.Shards) >= 9*j.begin.Cluster.Serving().Len()
-	j.report(found, isWide)
-	d.observe(found.Loads.GetDelaysUs(), isWide)
+	load := j.loadOf(found)
+	load.Delays, load.IsWide = d.delaysOf(found.Loads.GetDelaysUs()), 10*len(req.Shards) >= 9*j.begin.Cluster.Serving().Len()
+	j.Queue.Report(load)
 	return found, missing, err
 }
 
-// report tells the gateway's queue what the shards said of their cores.
-func (j *job) report(found *fanout.Found, isWide bool) {
+// loadOf returns what the shards said of their cores.
+func (j *job) loadOf(found *fanout.Found) admit.Load {
 	loads := found.Loads
 	if loads.GetCores() == 0 || len(found.Answered) == 0 {
-		return
+		return admit.Load{}
 	}
 	cluster := j.begin.Cluster
 	highWaits, lowWaits := slices.Clone(loads.HighPriorityWaitsUs), slices.Clone(loads.LowPriorityWaitsUs)
@@ -217,11 +217,11 @@ func (j *job) report(found *fanout.Found, isWide bool) {
 	slices.Sort(highWaits)
 	last := len(highWaits) - 1
 	coresPerReplica := loads.Cores / float64(len(found.Answered))
-	j.Queue.Report(admit.Load{
+	return admit.Load{
 		Cores:            coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
 		HighPriorityWait: median(highWaits), LowPriorityWait: median(lowWaits),
-		BusierWait: microseconds(highWaits[last*19/20]), LongestWait: microseconds(highWaits[last]), IsWide: isWide,
-	})
+		BusierWait: microseconds(highWaits[last*19/20]), LongestWait: microseconds(highWaits[last]),
+	}
 }
 
 func microseconds(us uint64) time.Duration { return time.Duration(us) * time.Microsecond }

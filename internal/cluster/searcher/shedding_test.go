@@ -41,8 +41,7 @@ func (s swamped) Search(ctx context.Context, req *wire.SearchRequest, patience f
 			defer ticket.Leave()
 			const inQueues = 300 * time.Millisecond
 			wait.Sleep(others, inQueues)
-			s.queue.Report(admit.Load{Cores: 8, BusierWait: inQueues})
-			ticket.Observe(admit.Delays{Shards: inQueues, Slowest: inQueues})
+			s.queue.Report(admit.Load{Cores: 8, BusierWait: inQueues, Delays: admit.Delays{InFlight: ticket.InFlight(), Shards: inQueues, Slowest: inQueues}})
 		})
 		time.Sleep(time.Millisecond)
 	}
