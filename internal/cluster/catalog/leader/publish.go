@@ -41,14 +41,18 @@ func (s *survey) publishable(backlog *pushqueue.Backlog) []uint64 {
 	rest := &unpublished{pending: backlog.InOrder, chosen: map[uint64]bool{}}
 	// Each repository's oldest push goes first, so that one with many waiting doesn't take every step.
 	var followers []int
+	var line twinsLine
 	for i, push := range backlog.InOrder {
-		switch wait := &s.waits[i]; {
+		wait := &s.waits[i]
+		line.place(push, wait)
+		switch {
 		case len(backlog.InOrder) > manyPending && s.now.Before(wait.restsUntil):
 		case backlog.IsNext(push):
 			s.consider(push, wait, rest)
 		default:
 			followers = append(followers, i)
 		}
+		line.add(push, wait)
 	}
 	for _, i := range followers {
 		switch push, wait := backlog.InOrder[i], &s.waits[i]; {
@@ -118,6 +122,8 @@ type pushWait struct {
 	ready time.Time
 	// excused is how long it waited for a refiling, or for the twins of earlier pushes. That isn't time which its first replicas took.
 	excused time.Duration
+	// ahead is what the first replicas took for the large pushes that the twins must stage before it.
+	ahead time.Duration
 	// slowest is the index of one of its shards that held it back. That usually still does, so the next look begins and ends there.
 	// An import has ten thousand pushes pending, and looking at all of their shards would take the leader's whole core.
 	slowest int
@@ -125,6 +131,35 @@ type pushWait struct {
 
 // begin has twins get all of their time once the push is next considered.
 func (w *pushWait) begin() { w.ready = time.Time{} }
+
+// took returns the time that the first replicas needed for a push that is ready.
+func (w *pushWait) took(push *pushqueue.Pending) time.Duration {
+	return max(0, w.ready.Sub(push.Since)-w.excused)
+}
+
+// twinsLine sums the time that first replicas took for the large pushes that still wait for twins, in the order of their acceptance.
+//
+// An import's backlog of large pushes may be minutes of work, and all of it comes to wait at the slower twin. Each new push then
+// takes its first replica only a moment. By that moment alone, a twin that is half as quick would pass for one that has stalled.
+type twinsLine struct {
+	took time.Duration
+	// until is when the last of them was ready. Time in which several were under way counts once.
+	until time.Time
+}
+
+// place notes what is ahead of a push, until it is ready.
+func (l *twinsLine) place(push *pushqueue.Pending, wait *pushWait) {
+	if push.IsLarge() && wait.ready.IsZero() {
+		wait.ahead = max(0, l.took-max(0, l.until.Sub(push.Since)))
+	}
+}
+
+func (l *twinsLine) add(push *pushqueue.Pending, wait *pushWait) {
+	if push.IsLarge() && wait.ready.After(l.until) {
+		l.took += min(wait.took(push), wait.ready.Sub(l.until))
+		l.until = wait.ready
+	}
+}
 
 // forTwins returns how long a push that is ready has held up the next of its repository, without any first replica's being at work.
 func (w *pushWait) forTwins(now time.Time) time.Duration { return w.excused + now.Sub(w.ready) }
@@ -154,7 +189,7 @@ func (s *survey) review(push *pushqueue.Pending, wait *pushWait) (least staging,
 }
 
 func (s *survey) isWithinGrace(push *pushqueue.Pending, wait *pushWait, progress staging) bool {
-	return s.now.Sub(wait.ready) < progress.grace(max(0, wait.ready.Sub(push.Since)-wait.excused))
+	return s.now.Sub(wait.ready) < progress.grace(wait.took(push), wait.ahead)
 }
 
 // staging is how far the in-sync replicas have got with a push. A lower one holds it back for longer.
@@ -171,11 +206,11 @@ const (
 // isAwaited reports whether a twin needs only time.
 func (progress staging) isAwaited() bool { return progress == twinUnderWay || progress == twinUnfed }
 
-// grace returns how long a push waits for twins, given what it took the first replica of each shard.
-func (progress staging) grace(took time.Duration) time.Duration {
+// grace returns how long a push waits for twins, given what it took the first replica of each shard, and what those ahead of it did.
+func (progress staging) grace(took, ahead time.Duration) time.Duration {
 	switch progress {
 	case twinUnderWay:
-		return max(slowTwinGrace, slowTwinFactor*took)
+		return max(slowTwinGrace, slowTwinFactor*(took+ahead))
 	case twinUnfed:
 		return unfedTwinGrace + took/2
 	case twinHindered:

@@ -71,6 +71,9 @@ type Rates struct{ Usual, InFlood, Bulk, BulkOfOthers float64 }
 // settledPush has the log's age as a push was settled, and flow.work just before.
 type settledPush struct{ ageUs, workBefore uint64 }
 
+// IsLarge reports whether replicas stage a push apart from the usual ones.
+func (p *Pending) IsLarge() bool { return p.Push.Bytes >= mostWork }
+
 // WorkOf returns what a push adds to the backlog.
 func WorkOf(push *Pending) uint64 {
 	return min(mostWork, push.Push.Bytes+sliceWork*uint64(len(push.Shards)))
@@ -112,14 +115,14 @@ func (f *flow) rates(pending []*Pending, shards int, ageUs uint64) Rates {
 	pushes, busyFor := len(f.settled), shortestSpan
 	for _, push := range pending {
 		waited := since(push.AcceptedAgeUs)
-		if push.Follows != 0 && (waited < stuckAfter || push.Push.Bytes < mostWork) {
+		if push.Follows != 0 && (waited < stuckAfter || !push.IsLarge()) {
 			queued += WorkOf(push)
 		}
 		if waited < stuckAfter {
 			backlog += WorkOf(push)
 			pushes++
 			busyFor = max(busyFor, waited)
-		} else if push.Push.Bytes < mostWork {
+		} else if !push.IsLarge() {
 			stuck += WorkOf(push)
 			stuckPushes++
 		}
