@@ -63,6 +63,8 @@ func TestManyGatewaysTakeNoSlownessForAnOverload(t *testing.T) {
 
 func TestManyGatewaysRefuseThoseWhoOverloadAClusterAndNotTheOthers(t *testing.T) {
 	tier.Integration(t)
-	got := small.with(func(s *scene) { s.gateways, s.agents, s.searches, s.users, s.shard.search = 40, 2000, 100, 1000, takes(1, 700) }).play(t)
+	got := small.with(func(s *scene) {
+		s.gateways, s.agents, s.searches, s.users, s.shard.search = 40, 2000, 100, 1000, takes(1, 700)
+	}).play(t)
 	require.Less(t, len(got.refusals)+got.late, len(got.good)/100)
 }
