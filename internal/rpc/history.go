@@ -88,20 +88,21 @@ var errOtherHistory = errors.New("it serves another cluster, or a copy of this o
 
 // loyalty is the history whose catalogs a pool connects to. It is safe for concurrent use.
 type loyalty struct {
-	// doubt is told of each history that a catalog has named, and that hasn't been settled on.
-	doubt func(named History, isFirst bool)
+	// These are as in FollowOneHistory.
+	choose func(first History) History
+	doubt  func(named History)
 
 	mu sync.Mutex
-	// history is the first that was met, until Settle names another.
+	// history is the one that was chosen, until Settle names another.
 	history *History
 	// links has the last connection of each kind to each catalog of that history.
 	links map[string]io.Closer
 }
 
-// FollowOneHistory comes before the pool's first call. The pool then refuses the catalogs of any history but the first that it meets, or
-// the last that is given to settle. doubt is told of the first and of each refusal, and must not block.
-func (p *Pool) FollowOneHistory(doubt func(named History, isFirst bool)) (settle func(History)) {
-	l := &loyalty{doubt: doubt, links: map[string]io.Closer{}}
+// FollowOneHistory comes before the pool's first call. The pool then refuses the catalogs of any history but one. That is what choose returns for the
+// first that it meets, and later the last that is given to settle. No catalog is called while choose runs. doubt is told of each refusal, and must not block.
+func (p *Pool) FollowOneHistory(choose func(first History) History, doubt func(named History)) (settle func(History)) {
+	l := &loyalty{choose: choose, doubt: doubt, links: map[string]io.Closer{}}
 	p.loyalty = l
 	return func(history History) {
 		l.mu.Lock()
@@ -128,11 +129,10 @@ func (l *loyalty) admit(address string, state tls.ConnectionState, link io.Close
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.history == nil {
-		l.history = &named
-		l.doubt(named, true)
+		l.history = new(l.choose(named))
 	}
 	if *l.history != named {
-		l.doubt(named, false)
+		l.doubt(named)
 		refusals.Do(func() { slog.Warn("refusing a catalog", "address", address, "reason", errOtherHistory) })
 		return fmt.Errorf("the catalog %s: %w", address, errOtherHistory)
 	}

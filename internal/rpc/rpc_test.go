@@ -251,7 +251,7 @@ func TestAPoolConnectsToTheCatalogsOfOneHistory(t *testing.T) {
 			pool := cluster.NewPool()
 			defer pool.Close()
 			var doubted atomic.Pointer[rpc.History]
-			settle := pool.FollowOneHistory(func(named rpc.History, _ bool) { doubted.Store(&named) })
+			settle := pool.FollowOneHistory(func(first rpc.History) rpc.History { return first }, func(named rpc.History) { doubted.Store(&named) })
 			call := func(addr string) error {
 				_, err := wire.NewBundlesClient(via(pool, addr)).ReadSlices(t.Context(), &wire.SlicesRequest{})
 				return err

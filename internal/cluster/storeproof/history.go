@@ -14,23 +14,36 @@ import (
 // lookEvery spaces the listings of a process that keeps meeting a catalog of another history.
 const lookEvery = 500 * time.Millisecond
 
+// firstLook is how long a process that starts waits for the store before it believes a catalog. It is within the time of a dial.
+const firstLook = 2 * time.Second
+
 // FollowStoresHistory has a pool connect only to the catalogs of the history that the process's own store has last archived, until ctx ends.
 // Searches need no store, so the first history that the pool meets counts until the store names another.
 //
-// The store is asked whenever a second history shows. With checksFirst it is also asked about the first, which is too much for a thousand shard processes that start at once.
+// The store is asked whenever a second history shows. With checksFirst it is also asked before the first is believed, which is too much for a thousand shard processes that start at once.
 // refusesCatalog reports whether a catalog has lately been refused on the store's word.
 func FollowStoresHistory(ctx context.Context, pool *rpc.Pool, store objstore.Store, checksFirst bool) (refusesCatalog func() bool) {
 	var refused atomic.Pointer[time.Time]
 	doubts := make(chan rpc.History, 1)
-	settle := pool.FollowOneHistory(func(named rpc.History, isFirst bool) {
-		if isFirst && !checksFirst {
-			return
-		}
+	doubt := func(named rpc.History) {
 		select {
 		case doubts <- named:
 		default: // A catalog that is refused is dialled again.
 		}
-	})
+	}
+	choose := func(first rpc.History) rpc.History {
+		if !checksFirst {
+			return first
+		}
+		brief, cancel := context.WithTimeout(ctx, firstLook)
+		defer cancel()
+		if stored, isKnown := lastArchived(brief, store, first.Cluster); isKnown {
+			return stored
+		}
+		doubt(first)
+		return first
+	}
+	settle := pool.FollowOneHistory(choose, doubt)
 	go func() {
 		for ctx.Err() == nil {
 			select {
