@@ -134,6 +134,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | Entry | Decides |
 |---|---|
 | [missing-or-late](missing-or-late.md) | When a shard that hasn't answered is called missing, and when the gateway has run out of time |
+| [judging-a-peer](judging-a-peer.md) | One state machine says whether a shard process is asked, detoured to, late or missing |
 | [giving-a-process-up](giving-a-process-up.md) | Why a gateway asks the others before it calls a process gone, and how it finds a detour |
 | [direct-calls](direct-calls.md) | How a search and the log reach every shard process, and what the peak on 190 machines showed. **Partly superseded by [owners-of-ranges](owners-of-ranges.md)** |
 | [width-benchmark](width-benchmark.md) | How one machine collapses as 1,000 processes did |

@@ -12,7 +12,7 @@ A detour waited for 200 ms of silence, and silence is counted only in ticks in w
 
 ## The rule
 
-No gateway gives up a process that the catalog hears on its own evidence alone. It first asks the other gateways whether they reach it, in one **inquiry** for each process (`fanout/ways.go`). The first that does carries its calls.
+No gateway gives up a process that the catalog hears on its own evidence alone. It first asks the other gateways whether they reach it, in one **inquiry** for each process (`fanout/inquiry.go`). The first that does carries its calls.
 A gateway that has lost the log within the last 15 s goes on asking those that it can't reach, for up to 5 s. Until the inquiry ends, the shards are late and not missing.
 
 That replaced the memory of useless and proven gateways, the grace for a link, the guess from other lost links, each request's lists of detoured and unreached peers, and two exceptions in the verdict.

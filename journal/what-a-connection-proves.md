@@ -22,7 +22,7 @@ A gateway also asks about the first. A shard process doesn't, since a thousand w
 
 Comparing the stores' locations in the handshake was rejected: a folder may be mounted at different paths, and a gateway on the wrong store must go on searching.
 
-**What is left.** A gateway that starts beside a drill's catalog believes it until its store has answered. One whose store is a copy from before a recovery refuses the real catalogs, since it can't tell them from a drill's. It used to go on searching. Its 503s tell the admin why.
+**What is left.** A gateway that starts beside a drill's catalog believes it if its store [takes over 2 s](bugs/a-starting-gateway-believed-a-drills-catalog.md), until that has answered. One whose store is a copy from before a recovery refuses the real catalogs, since it can't tell them from a drill's. It used to go on searching. Its 503s tell the admin why.
 
 ## A drill or a rollback
 

@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since b65a846a
 
+- [A gateway that had just started believed a drill's catalog](a-starting-gateway-believed-a-drills-catalog.md)
 - [A script's numbered pages mixed commits, or got 410 for an hour](numbered-pages-of-scripts.md)
 - [A failing part kept a removed person, or cost other organisations](failing-parts-cost-other-organisations.md)
 - [The rules on evidence had gaps](the-rules-on-evidence-had-gaps.md)
@@ -132,8 +133,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 - [A gateway's clock ended exports and new tokens](a-gateways-clock-ended-exports-and-tokens.md)
 - [A grant shared a private clone's unpushed commits](a-grant-shared-unpushed-commits.md)
+- [A last replica that was a little behind the log was missing](a-last-replica-behind-the-log-was-missing.md)
 - [A recovery took a spare copy of a claim for a rival's](a-recovery-took-a-spare-copy-for-a-rival.md)
 - [A lower quota for etcd met a large file](a-lower-quota-met-a-large-file.md)
+- [A survivor that stalled was missing, as a zone went or returned](a-survivor-that-stalled-was-missing.md)
 - [An unchecked start left its farewell standing](unchecked-start-left-its-farewell.md)
 - [A refill moved spread files, and their removals missed them](a-refill-moved-spread-files.md)
 - [A cut between two zones left a shard missing](a-cut-between-two-zones-left-a-shard-missing.md)
@@ -197,6 +200,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [`spur up` forgot where a link had led](a-repointed-link-was-forgotten.md)
 - [A shared folder keeps its old files once its link leads elsewhere](a-repointed-link-kept-its-old-files.md)
 - [A sync that had lost its right stopped the others after each `--repo`](an-overruled-sync-stopped-the-others-again.md)
+- [Half of the gateways couldn't write in an even cut](half-of-an-even-cut-could-not-write.md)
 - [The doubt of a sync that was new or behind was lost](a-new-syncs-doubt-was-lost.md)
 - [A late webhook vouched for a refused fork](a-late-webhook-vouched-for-a-fork.md)
 - [Naming a mirror that has only lost a ref ends no doubt](naming-a-mirror-that-lost-a-ref-ends-no-doubt.md)
