@@ -13,12 +13,12 @@ Hedges, detours, owners' ranges, giving up early and the final verdict all read 
 | Was | Is |
 |---|---|
 | `health`, `finding` and `inquiries`, and three rules in `verdict.go` | `liveness` and its `judge` |
-| The link's `IsCutOff`, asked in seven places under the link's lock | An event. The link still knows its own state, and only the peer's monitor reads it, without a lock |
+| The link's `IsCutOff`, asked in six places under the link's lock | An event. The link still knows its own state, and only the peer's monitor reads it, without a lock |
 | `hearing` and `longestLine` | `surroundings`: what the gateway sees of all peers together. It judges none, and enters as a tick's conditions and a request's patience |
 | `machine` | A latency that a machine's processes share. It orders replicas, and is no evidence of life |
 | Two fading averages | `base/fading` |
 
-A healthy peer's judgement is the zero value, so it takes three atomic reads and no lock. A seeded test plays random events, and checks each ruling against rules that read only the list of events.
+A healthy peer's judgement is the zero value, so it takes a few atomic reads and no lock. A seeded test plays random events, and checks each ruling against rules that read only the list of events.
 
 ## What else made a live replica missing
 
@@ -34,7 +34,7 @@ With the rules in one place, we listed each way to `missing`. We have no logs of
 |---|---|
 | Never call a process missing before the catalog does | It is the simplest rule. But any paused pair would be `budget` for 3 s, and for good while there is no leader. Not built |
 | Count a tick only while every zone is heard | The real cut took 6 s to reach all machines, and the zone was partly heard meanwhile. Not built |
-| Have the link push its changes to the peer | One link serves every peer at its address, and peers come and go with the map. Reading it costs two atomic loads. Not built |
+| Have the link push its changes to the peer | One link serves every peer at its address, and peers come and go with the map. Reading it costs three atomic loads. Not built |
 | A field by which a process says why it declines | Asking once more needs no new message, and works with the last release's processes. Not built |
 
 **A wrong turn.** At first a last resort was waited for until half of the request's time had passed. A gateway that returns from a cut then waited 450 ms for its own zone's replicas, which are far behind, though a detour led to their twins. It now asks the twin after 200 ms, unless that is down.
