@@ -8,18 +8,19 @@ import (
 )
 
 // SearchSlowDisk searches as if reads had been slow, and reports whether it read ahead.
-func SearchSlowDisk(ctx context.Context, shard Replica, req *wire.SearchRequest, run Run) (hits []*wire.Hit, readAhead bool, err error) {
-	resp := new(wire.SearchResponse)
+func SearchSlowDisk(ctx context.Context, shard Replica, req *wire.SearchRequest, run Run) (resp *wire.SearchResponse, readAhead bool, err error) {
+	resp = new(wire.SearchResponse)
 	_, err = serve(ctx, []Replica{shard}, req.View, run, func(j *job) error {
 		s := j.newSearch(req, resp)
 		j.request.run.Disk.Slow = slowReads
 		s.scan.each(j.request.shards, func(e entry) bool {
-			readAhead = readAhead || e.stream != nil && e.stream.scout != nil
+			readAhead = readAhead || e.isReadAhead
 			return s.visit(e)
 		})
+		resp.Work = s.meter.Finish()
 		return s.meter.Err()
 	})
-	return resp.Hits, readAhead, err
+	return resp, readAhead, err
 }
 
 // Stages are the names of what TimeStages times, in order.

@@ -1,20 +1,28 @@
 package scan
 
-import "github.com/spur-search/spur/internal/index/disk"
+import (
+	"container/heap"
+
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/meter"
+	"github.com/spur-search/spur/internal/search/rank"
+)
 
 // A read from disk blocks its goroutine, so a scan that waits for each block in turn keeps one disk read in
 // flight for each request. Once a request has seen slow reads, it asks the kernel for the blocks of the candidates that come
-// next: those that wait in the queue, and those that a scout finds, which is a second pass that runs ahead of a stream.
+// next, in batches. A read that is asked for ahead also takes a third of the processor's time of one that blocks.
 //
-// It asks for no more of a stream's candidates than it has already read, so a short page wastes little. The blocks of one file are read ahead in the same way.
+// It asks for at most twice as many candidates as it has already read, so a short page wastes little. The blocks of one file are read ahead in the same way.
 const (
 	// slowReads tells a disk from a thread that was merely descheduled.
 	slowReads = 2
 	// A wide search wants so few files of a shard that it reads no more than plainlyRead, unless some fail to match.
 	plainlyRead = 2
-	// Verifying usualAhead candidates takes as long as a read of an SSD. What is still ahead when a scan stops was read in vain, so
+	// Verifying half of usualAhead candidates takes as long as a read of an SSD. What is still ahead when a scan stops was read in vain, so
 	// only a long one goes further: by one for each readPerAhead that it has read, until maxAhead fill the disk's queue.
-	usualAhead, readPerAhead, maxAhead = 8, 16, 32
+	usualAhead, readPerAhead, maxAhead = 16, 16, 32
+	// For each that it may ask for, it takes up to triesPerAhead steps through the queue, since locations may rule most out.
+	triesPerAhead = 8
 	// blocksAhead of each are enough for the first lines of most files.
 	blocksAhead = 8
 )
@@ -32,54 +40,82 @@ func (f *file) readBlocksAhead(blocks []uint32, failed int) {
 	}
 }
 
-// readAhead is called once for each candidate, with its stream if it has one, and says whether it was read.
-func (s *scan) readAhead(st *stream, wasRead bool) {
-	if st != nil {
-		st.note(wasRead)
-	}
-	if !wasRead {
-		return
-	}
-	s.filesRead++
-	lead := min(s.filesRead-plainlyRead, max(usualAhead, s.filesRead/readPerAhead), maxAhead)
-	if lead <= 0 || !readsAhead(s.request.run.Disk) {
-		return
-	}
-	s.readQueueAhead(lead)
-	if st != nil && 2*st.read >= st.seen { // Otherwise locations are ruling most of its candidates out.
-		s.readStreamAhead(st, min(lead, st.read))
-	}
+// lookahead is how far a scan has read ahead.
+type lookahead struct {
+	// filesRead counts the candidates whose text the scan has read.
+	filesRead int
+	// Of the candidates whose text has been asked for, pending are still to come, and inVain were passed over unread.
+	pending, inVain int
 }
 
-func (s *stream) note(wasRead bool) {
-	s.seen++
-	s.lead = max(0, s.lead-1)
+// note is called once for each entry that the scan visits, and says whether its text was read.
+func (l *lookahead) note(e *entry, wasRead bool) {
 	if wasRead {
-		s.read++
+		l.filesRead++
+	}
+	if e.isReadAhead {
+		l.pending--
+	}
+	if e.isReadAhead && !wasRead {
+		l.inVain++
 	}
 }
 
-// readQueueAhead takes the top of the heap, which is about what comes next. A later class may never be reached.
-func (s *scan) readQueueAhead(lead int) {
-	class := s.queue[0].key.rank.class()
-	for i := 1; i < min(1+lead, len(s.queue)); i++ {
-		e := &s.queue[i]
-		if e.bounded && !e.isReadAhead && e.key.rank.class() == class {
+// lead returns how many candidates to have asked for. A scan that samples its candidates soon has none.
+func (l *lookahead) lead() int {
+	if l.inVain > l.filesRead {
+		return 0
+	}
+	return min(2*(l.filesRead-plainlyRead), max(usualAhead, l.filesRead/readPerAhead), maxAhead)
+}
+
+// readAhead asks for the text of the next candidates of the class that the scan is in, once half of the last batch has been read.
+// It takes them out of their streams and bounds them, as the scan would when it came to them, so it asks for none that locations rule out.
+func (s *scan) readAhead(class rank.Class) {
+	lead := s.ahead.lead()
+	if lead <= 0 || 2*s.ahead.pending > lead || !readsAhead(s.request.run.Disk) {
+		return
+	}
+	held, asked := s.space.held[:0], 0
+	for tries := triesPerAhead * lead; tries > 0 && asked < lead && s.isNextIn(class); tries-- {
+		e := s.queue[0]
+		if e.stream != nil {
+			e.shard.guard(s.boundFirst)
+			continue
+		}
+		heap.Pop(&s.queue)
+		if e.bounded && !e.isReadAhead {
 			e.isReadAhead = true
 			s.prefetchText(e.shard, e.found)
 		}
+		held = append(held, e)
+		if e.isReadAhead {
+			asked++
+		}
 	}
+	for _, e := range held {
+		s.enqueue(e)
+	}
+	clear(held)
+	s.space.held, s.ahead.pending = held, asked
 }
 
-func (s *scan) readStreamAhead(st *stream, lead int) {
-	if st.pass.cursors() == nil {
-		return
+// isNextIn reports whether the scan would go on with a candidate of a class, and need no new pass for that.
+func (s *scan) isNextIn(class rank.Class) bool {
+	return len(s.queue) > 0 && s.queue[0].expand == nil && s.queue[0].key.rank.class() == class && s.meter.Spend(meter.CostOfSeek)
+}
+
+// boundFirst moves on the stream that is first in the queue, and queues its candidate with its bounds.
+func (s *scan) boundFirst() {
+	e := s.queue[0]
+	isNew := e.stream.candidate && s.placed[e.key.id] <= e.key.rank
+	if isNew {
+		s.turnTo(e)
+		s.preloadLocations(e.shard, e.stream)
 	}
-	if st.lead == 0 && (st.scout == nil || !st.scout.ended()) {
-		st.scout = st.fromNext()
-	}
-	for ; st.lead < lead && st.scout.advance(); st.lead++ {
-		s.prefetchText(s.file.shard, st.scout.found())
+	s.advanceFirst()
+	if isNew {
+		s.place(s.boundsFrom(e.key.rank))
 	}
 }
 

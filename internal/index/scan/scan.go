@@ -28,8 +28,7 @@ type scan struct {
 	// That spares later passes, which meet most blobs again.
 	placed map[blob.ID]Rank
 
-	// filesRead counts the candidates whose text it has read.
-	filesRead int
+	ahead lookahead
 
 	// few is how many candidates of one source are gathered.
 	few      int
@@ -94,16 +93,20 @@ func (s *scan) takeFirst(visit func(entry) (stop bool)) (stop bool) {
 		e.expand()
 		return false
 	}
+	blocksRead := s.file.blocksRead
 	if e.key != s.visited && (e.stream == nil || e.stream.candidate) {
 		s.visited = e.key
-		blocksRead := s.file.blocksRead
 		if visit(e) || s.meter.Err() != nil {
 			return true
 		}
-		s.readAhead(e.stream, s.file.blocksRead > blocksRead)
 		s.preloadLocations(e.shard, e.stream)
 	}
 	s.advanceFirst()
+	wasRead := s.file.blocksRead > blocksRead
+	s.ahead.note(&e, wasRead)
+	if wasRead {
+		s.readAhead(e.key.rank.class())
+	}
 	return false
 }
 

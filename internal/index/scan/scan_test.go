@@ -73,9 +73,10 @@ func TestReadingAheadChangesNoAnswer(t *testing.T) {
 		want, err := scan.Search(t.Context(), []scan.Replica{s}, req, admin)
 		require.NoError(t, err)
 		require.NotEmpty(t, want.Hits)
-		hits, readAhead, err := scan.SearchSlowDisk(t.Context(), s, req, admin)
+		got, readAhead, err := scan.SearchSlowDisk(t.Context(), s, req, admin)
 		require.NoError(t, err)
-		require.Equal(t, want.Hits, hits)
+		require.Equal(t, want.Hits, got.Hits)
+		require.Equal(t, cost.Charged(want.Work), cost.Charged(got.Work))
 		require.True(t, source != "alpha" || readAhead)
 	}
 }

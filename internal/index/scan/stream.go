@@ -23,9 +23,8 @@ type stream struct {
 	current   int
 	at        uint32
 	candidate bool // at is one
-	// Of the candidates seen, how many were read; and how many more the scout has prefetched.
-	seen, read, lead int
-	scout            *stream
+	// seen counts the candidates so far.
+	seen int
 	// The locations of preloaded more have been asked for, which runner has found.
 	preloaded int
 	runner    *stream
@@ -48,6 +47,7 @@ func (s *stream) advance() bool {
 		s.pass = s.source.open()
 	} else if s.candidate {
 		s.at = s.pass.after(s.at)
+		s.seen++
 	}
 	for s.enterPiece() {
 		next, candidate := s.pass.next(s.at, s.pieces[len(s.pieces)-1].to)
@@ -127,6 +127,8 @@ type streamSpace struct {
 	partitions      []partition
 	piecesOfSource  []piece
 	streamsOfSource []stream
+	// held is readAhead's.
+	held []entry
 }
 
 var streamSpaces = sync.Pool{New: func() any { return new(streamSpace) }}

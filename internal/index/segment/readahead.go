@@ -9,19 +9,23 @@ import (
 // several lists are about to be read, the kernel is asked for them together:
 //
 //   - A union samples each of its parts, so it asks for all that those will read. The spellings of a word lie side by side, and share one read.
+//   - Its alternatives then take their further steps together: see narrowing.
 //   - An intersection may not need its later lists. It asks for them only in a request that has waited manyWaits times already.
 //
 // Which lists those are depends on no hidden block, and one that is absent is asked for like any other.
 
-// About one request in ten has manyWaits, so what those read in vain adds 1% to all reads.
-const manyWaits = 6
+// What requests with manyWaits read in vain adds about 2% to all reads.
+const manyWaits = 4
 
 // usualSpans are kept on the stack.
 const usualSpans = 32
 
+// mayMiss reports whether the segment is read through a cache that can't hold everything.
+func (st *stored) mayMiss() bool { return st.file != nil && st.file.MayMiss() }
+
 // readsListsAhead reports whether that may spare the view's request a wait.
 func (rd *reader) readsListsAhead() bool {
-	return rd.stored.file != nil && rd.stored.file.MayMiss() && rd.meter != nil && !rd.meter.Background
+	return rd.stored.mayMiss() && rd.meter != nil && !rd.meter.Background
 }
 
 // prefetchLeading starts to read the list that each of some sets begins with, if several are on disk.
@@ -40,7 +44,9 @@ func appendLeading(spans []disk.Span, sets []blockSet) []disk.Span {
 				spans = append(spans, span(list.at, list.at+uint64(postings.Size(list.stored, set.finder.stored.blocks))))
 			}
 		case *allOf:
-			spans = appendLeading(spans, set.parts[:min(1, len(set.parts))])
+			if len(set.parts) > 0 {
+				spans = appendLeading(spans, []blockSet{set.first()})
+			}
 		case *anyOf:
 			spans = appendLeading(spans, set.parts)
 		}
@@ -54,11 +60,45 @@ func (s *Segment) Prefetch(blocks []uint32) {
 		return
 	}
 	var space [usualSpans]disk.Span
-	spans := space[:0]
+	s.stored.file.Prefetch(s.stored.appendMissingText(space[:0], blocks)...)
+}
+
+// appendMissingText appends the spans of the blocks that are neither cached nor asked for.
+func (st *stored) appendMissingText(spans []disk.Span, blocks []uint32) []disk.Span {
 	for _, block := range blocks {
-		if stored := span(s.stored.extent(block, block+1)); !s.stored.file.Has(stored) {
+		if stored := span(st.extent(block, block+1)); !st.file.Has(stored) {
 			spans = append(spans, stored)
 		}
 	}
-	s.stored.file.Prefetch(spans...)
+	return spans
+}
+
+// rehearsal is a source of lists that reads nothing from disk. It gives zeros for what isn't cached.
+type rehearsal struct {
+	reader *reader
+	missed bool
+}
+
+// Fill implements postings.Source.
+func (r *rehearsal) Fill(dst []byte, at, start, end uint64) {
+	r.missed = r.missed || !r.reader.stored.file.Has(span(at, at+uint64(len(dst))))
+	if r.missed {
+		clear(dst)
+	} else {
+		r.reader.Fill(dst, at, start, end)
+	}
+}
+
+// wouldMiss reports whether looking for some blocks in a list would read from disk.
+func (fd *finder) wouldMiss(list *openList, blocks []uint32) bool {
+	sc := fd.scratch
+	if fd.stored.file.Has(span(list.at, list.at+uint64(postings.Size(list.stored, fd.stored.blocks)))) {
+		return false
+	}
+	sc.rehearsal = rehearsal{reader: fd.reader}
+	rehearsed, copied := postings.Open(&sc.rehearsal, list.at, list.stored, fd.stored.blocks), append(sc.takeBlocks(), blocks...)
+	rehearsed.Probe(&sc.buffers, copied)
+	sc.giveBlocks(copied)
+	sc.rehearsal.reader = nil
+	return sc.rehearsal.missed
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/search/planner"
 )
 
 func randomText(r *rand.Rand) (text []byte) {
@@ -130,4 +132,31 @@ func TestOnlyNewlineHasItsCode(t *testing.T) {
 		require.Equal(t, b == '\n', code == newline)
 		require.Less(t, code, uint8(64))
 	}
+}
+
+func TestABlockHasTheSlotsThatItIsListedUnder(t *testing.T) {
+	e := NewExtractor()
+	defer e.Release()
+	var block Block
+	var previous []uint32
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		text := append(randomText(r), "ReadString HTTP \u212Aelvin 10.0.255.1"[r.IntN(20):]...)
+		listed := slices.Clone(e.Slots(planner.Fold(nil, text), AppendRefiningSlots(AppendWordSlots(nil, text), text)))
+		asked, set := slices.Concat(listed, previous), NewSet(listed)
+		// These take in the 6-grams that aren't indexed, and the grams that span lines.
+		var history uint64
+		for _, b := range planner.Fold(nil, text) {
+			history = history<<6 | uint64(codes[b])
+			asked = append(asked, uint32(history%Trigrams), sixgramSlot(sixgram(history)))
+		}
+		block.Reset(text)
+		for _, slot := range Distinct(asked) {
+			if !InText(slot) || block.Has(slot) != set.Has(slot) {
+				t.Fatalf("slot %d of seed %d", slot, seed)
+			}
+		}
+		previous = listed
+	}
+	require.False(t, slices.ContainsFunc(AppendDefinitionSlots(nil, []byte("name"), true), InText))
 }
