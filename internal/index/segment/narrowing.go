@@ -117,6 +117,9 @@ type uniting struct {
 	waiting []narrowing
 }
 
+// followedBy returns the buffer with some blocks appended.
+func (u *uniting) followedBy(blocks []uint32) []uint32 { return append(u.blocks, blocks...) }
+
 // add takes the buffer with a part's blocks appended, and the lists that have yet to narrow those.
 func (u *uniting) add(longer []uint32, rest []blockSet) {
 	sc, middle := u.finder.scratch, len(u.blocks)
@@ -139,7 +142,7 @@ func (u *uniting) merge(longer []uint32) {
 func (u *uniting) flush() {
 	u.finder.finish(u.waiting)
 	for _, own := range u.waiting {
-		u.merge(append(u.blocks, own.blocks...))
+		u.merge(u.followedBy(own.blocks))
 		u.finder.scratch.giveBlocks(own.blocks)
 	}
 	u.waiting = u.waiting[:0]

@@ -44,9 +44,7 @@ func appendLeading(spans []disk.Span, sets []blockSet) []disk.Span {
 				spans = append(spans, span(list.at, list.at+uint64(postings.Size(list.stored, set.finder.stored.blocks))))
 			}
 		case *allOf:
-			if len(set.parts) > 0 {
-				spans = appendLeading(spans, []blockSet{set.first()})
-			}
+			spans = appendLeading(spans, set.parts[:min(1, len(set.parts))])
 		case *anyOf:
 			spans = appendLeading(spans, set.parts)
 		}
