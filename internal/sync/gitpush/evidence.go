@@ -207,10 +207,13 @@ func (s *Source) hasLost(ctx context.Context, c *client.Client, repo *api.Repo) 
 	return !has && err == nil
 }
 
-// vouchForRefs covers the withheld refs that a folder has at their indexed commits. A push by name covers only those that it selects.
+// vouchForRefs covers the withheld refs that a folder has at their indexed commits. A push by name covers only those
+// that it selects, and a hook brings back no other that was lost.
 func (s *Source) vouchForRefs(ctx context.Context, c *client.Client, pushed Result, selection Selection) (found []api.Finding, _ error) {
 	onServer, err := ListRefs(ctx, c, pushed.Repo)
-	onServer = slices.DeleteFunc(onServer, func(ref api.Ref) bool { return !ref.IsWithheld() || s.TakeOver && !selection.Has(ref.Ref) })
+	onServer = slices.DeleteFunc(onServer, func(ref api.Ref) bool {
+		return !ref.IsWithheld() || (s.TakeOver || s.IsHook && ref.Lost) && !selection.Has(ref.Ref)
+	})
 	if len(onServer) == 0 {
 		return nil, err
 	}

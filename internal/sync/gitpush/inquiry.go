@@ -160,6 +160,10 @@ type indexedCommit struct {
 	api.Standing
 }
 
+func (i indexedCommit) isByName() bool {
+	return i.Evidence == api.EvidenceNamed || i.Evidence == api.EvidenceUnchecked
+}
+
 func (i indexedCommit) ifAny(name string) string {
 	if i.commit == "" {
 		return ""
@@ -359,7 +363,7 @@ func (q *Inquiry) judge(ctx context.Context, own, name string, indexed indexedCo
 		return api.Finding{}, err
 	case indexed.Evidence == api.EvidenceOrigin && (!isInOrigin || !indexed.Lost):
 		return findingOf(indexed, isInOrigin, api.EvidenceOrigin), nil
-	case isInOrigin && (indexed.Evidence == api.EvidenceOrigin || isInClone()):
+	case isInOrigin && (indexed.Evidence == api.EvidenceOrigin || indexed.isByName() || isInClone()):
 		return api.Finding{Evidence: api.EvidenceOrigin}, q.host.confirm(ctx, name)
 	case indexed.Evidence == api.EvidencePath, indexed.Evidence == api.EvidenceOwn:
 		return findingOf(indexed, isInClone(), indexed.Evidence), nil

@@ -58,23 +58,24 @@ func (s *Source) checkNamed(ctx context.Context, c *client.Client, pushed Result
 	return nil
 }
 
-// judgeNamed covers the default branch, and the selected refs that the clone has at their indexed commits.
+// judgeNamed keeps a commit that the origin lacks only if this push has named it: the default branch's, or that of a selected ref of the clone's.
 func (q *Inquiry) judgeNamed(ctx context.Context, selection Selection) (found []api.Finding) {
 	add := func(ref, name string, indexed indexedCommit) {
-		if indexed.Evidence != api.EvidenceUnchecked && indexed.Evidence != api.EvidenceNamed {
+		if !indexed.isByName() {
 			return
 		}
 		has, err := q.origin.has(ctx, name, indexed.commit)
 		switch {
 		case has:
 			found = append(found, api.Finding{Ref: ref, Commit: indexed.commit, Evidence: api.EvidenceOrigin})
-		case err == nil && indexed.Evidence == api.EvidenceUnchecked:
+		case err != nil, indexed.Evidence == api.EvidenceNamed:
+		case ref == "", selection.Has(ref) && commitAt(ctx, q.clone, ref) == indexed.commit:
 			found = append(found, api.Finding{Ref: ref, Commit: indexed.commit, Evidence: api.EvidenceNamed})
 		}
 	}
 	add("", q.followed, indexedCommit{q.repo.AcknowledgedCommit, q.repo.Standing})
 	for _, ref := range q.refs {
-		if ref.Evidence != api.EvidenceOrigin && selection.Has(ref.Ref) && commitAt(ctx, q.clone, ref.Ref) == ref.AcknowledgedCommit {
+		if !ref.Lost {
 			add(ref.Ref, ref.Ref, indexedCommit{ref.AcknowledgedCommit, ref.Standing})
 		}
 	}

@@ -121,3 +121,34 @@ func TestATrustedCloneOfAPartWithdrawsWhatItHasPurged(t *testing.T) {
 		})
 	}
 }
+
+func TestANamedRefStaysWhileItsOriginHasItThoughTheCloneDoesNot(t *testing.T) {
+	s, repo, _, _ := sharedClone(t)
+	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+	runScript(repo, "git switch -c rel; c b; git push origin rel; git switch main")
+	_, err := tryPush(t, s, "o/r", repo.Path, gitpush.Options{Refs: gitpush.Selecting(t, "rel", "")})
+	require.NoError(t, err)
+	repo.Git("branch", "-D", "rel")
+	s.Share("o/r")
+	pushByPath(t, s, repo)
+	require.Contains(t, s.Readable("o/r:refs/heads/rel"), "b")
+}
+
+func TestAHookBringsBackNoPurgedRefThatItDoesNotPush(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	runScript(repo, "git switch -c rel; c key; git push origin rel; git switch main")
+	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "rel", "")}}
+	indexed := commits{"refs/heads/rel": repo.Git("rev-parse", "rel")}
+	w.pushes(indexed)
+	upstream.Git("branch", "-D", "rel")
+	w.pushes(indexed)
+
+	repo.Commit(files{"a": "2"})
+	source, err := gitpush.Open(repo.Path)
+	require.NoError(t, err)
+	source.IsHook = true
+	_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Refs: gitpush.Selecting(t, "", "*")})
+	require.NoError(t, err)
+	require.Equal(t, files{"a": "2"}, s.Readable("o/r"))
+	require.Nil(t, s.Readable("o/r:refs/heads/rel"))
+}
