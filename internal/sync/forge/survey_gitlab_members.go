@@ -47,12 +47,7 @@ func (r *gitLabReading) readProjectMembers(ctx context.Context, projects []gitLa
 	rowsOf, waiting := map[int64][]gitLabRow{}, map[string]bool{}
 	// Up to a page of projects costs little by REST.
 	if len(projects) > pageSize {
-		// The lists give only names. A user who is renamed meanwhile is on one of the two readings by the name that the rows have.
-		unread := r.readWaitingLists(ctx, projects, waiting)
-		rowsOf = r.queryRows(ctx, projects)
-		for _, id := range append(unread, r.readWaitingLists(ctx, projects, waiting)...) {
-			delete(rowsOf, id)
-		}
+		rowsOf = r.queryBetweenLists(ctx, projects, waiting)
 	}
 	return forEach(ctx, projects, func(ctx context.Context, p gitLabProject) (err error) {
 		rows, isQueried := rowsOf[p.ID]
@@ -64,6 +59,25 @@ func (r *gitLabReading) readProjectMembers(ctx context.Context, projects []gitLa
 		r.found.update(func() { r.found.Repos[p.ID].Users = readers })
 		return r.found.notePart(RepoPart(p.ID), err)
 	})
+}
+
+// queryBetweenLists is queryRows, and fills in the waiting lists' names. Those lists give no ids, and a user may be renamed at any time.
+// So rows count only if the lists have gained no name while they were read.
+func (r *gitLabReading) queryBetweenLists(ctx context.Context, projects []gitLabProject, waiting map[string]bool) map[int64][]gitLabRow {
+	const tries = 3
+	unread := r.readWaitingLists(ctx, projects, waiting)
+	for range tries {
+		names, rowsOf := len(waiting), r.queryRows(ctx, projects)
+		unread = append(unread, r.readWaitingLists(ctx, projects, waiting)...)
+		if len(waiting) > names {
+			continue
+		}
+		for _, id := range unread {
+			delete(rowsOf, id)
+		}
+		return rowsOf
+	}
+	return nil
 }
 
 // queryRows returns the rows of the projects that GraphQL gives whole. REST then meets, and reports, whatever has made it fail.

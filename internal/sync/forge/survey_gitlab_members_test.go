@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -31,6 +32,10 @@ func TestProjectsThatAreReadInBatchesAdmitExactlyThoseWhoCanRead(t *testing.T) {
 		}
 		return hasRows.Load() && answering("/pending_members", http.StatusOK, `[{"username": "renamed"}]`)(w, r)
 	}
+	var renames atomic.Int64
+	alwaysRenaming := func(w http.ResponseWriter, r *http.Request) bool {
+		return answering("/pending_members", http.StatusOK, fmt.Sprintf(`[{"username": "renamed%d"}]`, renames.Add(1)))(w, r)
+	}
 	for name, c := range map[string]struct {
 		trouble  func(http.ResponseWriter, *http.Request) bool
 		pageSize int
@@ -41,6 +46,7 @@ func TestProjectsThatAreReadInBatchesAdmitExactlyThoseWhoCanRead(t *testing.T) {
 		"GraphQL lacks projects":     {trouble: answering("/graphql", http.StatusOK, `{"data": {"projects": {"nodes": []}}}`)},
 		"GraphQL fails in part":      {trouble: answering("/graphql", http.StatusOK, `{"data": {"projects": null}, "errors": [{"path": ["projects"]}]}`)},
 		"those who wait are renamed": {trouble: renaming},
+		"no list has a row's name":   {trouble: alwaysRenaming},
 		"the waiting list is shut":   {trouble: answering("/pending_members", http.StatusNotFound, "{}")},
 	} {
 		for _, isAdmin := range []bool{false, true} {

@@ -134,8 +134,9 @@ func (h *originHost) turnPrivate(ctx context.Context) error {
 }
 
 // wasClosed reports a repository that is about to be published again, and whose origin was last found closed.
+// The word of an earlier try to publish it doesn't count.
 func (h *originHost) wasClosed() bool {
-	return !h.inquiry.repo.Public && h.inquiry.repo.CloneOrigin.Closed
+	return !h.inquiry.repo.Public && h.stored.Closed && !h.stored.Unasked
 }
 
 // errStaysClosed answers --public, which may be a job's standing flag, and so no one's decision.

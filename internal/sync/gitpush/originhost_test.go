@@ -164,3 +164,20 @@ func TestARefThatIsHiddenFromStrangersIsWithheldAndNotDeleted(t *testing.T) {
 	h.pushes(indexed)
 	require.Nil(t, h.server.Readable("o/r:refs/heads/rel"))
 }
+
+func TestACloneWithAClosedOriginIsPublishedThoughAnEarlierTryHadToWait(t *testing.T) {
+	h := newHostedClone(t)
+	h.isClosed.Store(true)
+	h.upstream.Git("config", "receive.denyCurrentBranch", "updateInstead")
+	h.Commit(files{"a": "2"})
+	pushByPath(t, h.server, h.Dir)
+	h.options.Public = new(true)
+	_, err := h.try()
+	require.ErrorContains(t, err, "'git push'")
+
+	h.Git("push", h.upstream.Path, "main")
+	h.publish()
+	h.pull(files{"a": "3"})
+	require.True(t, h.server.Repo("o/r").Public)
+	require.Equal(t, files{"a": "3"}, h.server.Readable("o/r"))
+}
