@@ -22,16 +22,10 @@ func (w *Writer) writeLists(sources []*listSource) error {
 	start := w.out.size()
 	lists := listsWriter{Writer: w, sources: sources, nextMerged: grams.Slots}
 	w.indexer.bins.close()
-	mostLists := 0
-	for _, count := range &w.indexer.bins.counts {
-		mostLists += int(min(count, binSlots))
-	}
 	for _, source := range sources {
-		mostLists += int(source.from.stored.directoryBytes / 2)
 		source.advance()
 		lists.nextMerged = min(lists.nextMerged, source.slot)
 	}
-	w.indexer.directory.reserve(min(mostLists, grams.Slots))
 	if len(sources) > 0 {
 		lists.sorter = postings.NewSorter(w.blocks)
 	}
@@ -45,9 +39,7 @@ func (w *Writer) writeLists(sources []*listSource) error {
 		lists.mergeBefore((bin + 1) * binSlots)
 	}
 	w.listBytes = w.out.size() - start
-	entries, buckets := w.indexer.directory.finish(&w.footer, w.pacer)
-	w.write(entries)
-	w.write(buckets)
+	w.indexer.directory.finish(&w.footer, w.pacer, w.write)
 	return nil
 }
 

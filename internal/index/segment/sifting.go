@@ -138,8 +138,10 @@ func (f storedSifting) keepRow(row uint16, b *batch) {
 
 func (f storedSifting) keepAny(kids []mesh, b *batch) {
 	var passed [wordsInBatch]uint64
+	var kept batch // Inside the loop, it would be on the heap.
 	for i := range kids {
-		kept, at := *b, 0
+		at := 0
+		kept = *b
 		f.keep(&kids[i], &kept)
 		for j, word := range kept.words[:kept.count] {
 			for b.words[at] != word {
