@@ -2,7 +2,6 @@ package leader
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -13,9 +12,6 @@ import (
 )
 
 const planEvery = 500 * time.Millisecond
-
-// A slow machine's weight is divided by its slowness, which is rounded to weightStep so that noise moves no data.
-const weightStep = 0.5
 
 func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
 
@@ -124,7 +120,9 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 	}
 	if !outage {
 		p.sendHome()
+		trades := p.reserveTrades()
 		p.balance()
+		p.trade(trades)
 	}
 	for _, logged := range s.roster.layout.Nodes {
 		if n := s.roster.nodes[logged.Name]; s.lost(n) && len(n.held) == 0 {
@@ -150,9 +148,6 @@ func (s *survey) newPlanner() *planner {
 	for _, logged := range s.roster.layout.Nodes {
 		n := s.roster.nodes[logged.Name]
 		n.usage = usage{disk: p.disks.of(n), zone: logged.FailureDomain(), capacity: logged.Capacity()}
-		if n.isSlow && s.now.Sub(n.spellBegan) >= leastSpell {
-			n.capacity /= math.Round(n.slowness/weightStep) * weightStep
-		}
 		n.isOpen = !logged.Draining && !n.unreached && !n.heard.IsZero() && s.silence(n) < quietAfter
 		if n.isOpen {
 			p.open = append(p.open, n)
