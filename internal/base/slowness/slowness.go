@@ -18,6 +18,8 @@ const (
 	leastSamples, mostSamples = 6, 16
 	// A machine whose cores are wanted for less than leastWanted of the time has no figure. The kernel counts too few ticks then.
 	leastWanted = 0.1
+	// Stolen time counts stolenWeight times. It comes in stalls, which hold up a wide search more than a slow processor does.
+	stolenWeight = 2
 )
 
 // Sample is one look at a machine.
@@ -60,7 +62,7 @@ func figureOf(samples []Sample) time.Duration {
 		works[i] = s.Work
 	}
 	slices.Sort(works)
-	return time.Duration(float64(works[len(works)/2]) * float64(busy+stolen) / float64(busy))
+	return time.Duration(float64(works[len(works)/2]) * float64(busy+stolenWeight*stolen) / float64(busy))
 }
 
 // OfThisMachine takes under a millisecond. Without Linux's counters its sample is empty.

@@ -35,7 +35,7 @@ func TestAFigureFollowsTheProcessorAndTheHost(t *testing.T) {
 		require.Equal(t, work, m.pass(mostSamples, work, 100, 0), "the machine's own load doesn't count")
 		require.Equal(t, work, m.pass(mostSamples/3, 50*work, 100, 0), "nor do some samples that it has interrupted")
 		require.Equal(t, 2*work, m.pass(mostSamples, 2*work, 25, 0))
-		require.Equal(t, 3*work, m.pass(mostSamples, work, 25, 50))
+		require.Equal(t, 3*work, m.pass(mostSamples, work, 25, 25))
 		require.Equal(t, 3*work, m.Read(nil), "no sample is due")
 		require.Zero(t, m.pass(mostSamples, work, 2, 4), "the machine is idle")
 		m.total = Sample{}
