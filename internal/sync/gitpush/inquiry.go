@@ -144,8 +144,8 @@ func (q *Inquiry) whatIsAwaited(why error, ownBranch string) error {
 	isWithheld := q.repo.IsWithheld() || !IsShared(q.repo) || IsBlank(q.repo)
 	isIndexedHead := q.head == q.Commit
 	switch {
-	case isIndexedHead && !isWithheld && q.repo.Evidence != api.EvidenceOrigin:
-		return nil // Something else has vouched for it.
+	case isIndexedHead && !isWithheld && indexedCommit{q.Commit, q.repo.Standing}.needsNoOrigin():
+		return nil
 	case errors.Is(why, errEarlier), errors.Is(why, errUnpushed) && (ownBranch == q.followed || isIndexedHead || !IsShared(q.repo)):
 		return why
 	case q.origin.listing.Commits[q.followed] == q.Commit:
@@ -158,6 +158,11 @@ func (q *Inquiry) whatIsAwaited(why error, ownBranch string) error {
 type indexedCommit struct {
 	commit string
 	api.Standing
+}
+
+// needsNoOrigin reports a commit that readers keep though the origin lacks it, since something else has vouched for it.
+func (i indexedCommit) needsNoOrigin() bool {
+	return !i.IsWithheld() && !slices.Contains([]api.Evidence{api.EvidenceOrigin, api.EvidenceUnchecked, api.EvidenceEarlier}, i.Evidence)
 }
 
 func (i indexedCommit) isByName() bool {
@@ -283,8 +288,7 @@ func (q *Inquiry) listRefs(ctx context.Context, facts *RefFacts, local []git.Ref
 		case why == nil:
 			facts.AtSource = append(facts.AtSource, ref)
 		case errors.Is(why, errUnpushed):
-			isVouched := indexed[ref.Name].commit == ref.Commit && !indexed[ref.Name].IsWithheld() && indexed[ref.Name].Evidence != api.EvidenceOrigin
-			if isVouched {
+			if indexed[ref.Name].commit == ref.Commit && indexed[ref.Name].needsNoOrigin() {
 				facts.AtSource = append(facts.AtSource, ref)
 			} else if ref.Name != facts.Default {
 				facts.Unlisted = append(facts.Unlisted, ref.Name)
