@@ -744,9 +744,7 @@ type CopyRequest struct {
 	// Only the first piece is wanted.
 	OnlyAsks bool `protobuf:"varint,6,opt,name=only_asks,json=onlyAsks,proto3" json:"only_asks,omitempty"`
 	// The asker's disk lacks room. The replica is then worth copying however small it is, and drops what is dead.
-	LacksRoom bool `protobuf:"varint,7,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`
-	// Two other processes that are up hold the shard, so the copy needn't hurry.
-	IsSpare       bool `protobuf:"varint,8,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
+	LacksRoom     bool `protobuf:"varint,7,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,13 +824,6 @@ func (x *CopyRequest) GetOnlyAsks() bool {
 func (x *CopyRequest) GetLacksRoom() bool {
 	if x != nil {
 		return x.LacksRoom
-	}
-	return false
-}
-
-func (x *CopyRequest) GetIsSpare() bool {
-	if x != nil {
-		return x.IsSpare
 	}
 	return false
 }
@@ -966,7 +957,7 @@ const file_repair_proto_rawDesc = "" +
 	"\fRebuiltPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tends_file\x18\x02 \x01(\bR\bendsFile\x12\x17\n" +
-	"\aat_work\x18\x03 \x01(\bR\x06atWork\"\xe7\x01\n" +
+	"\aat_work\x18\x03 \x01(\bR\x06atWork\"\xcc\x01\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x14\n" +
@@ -975,8 +966,7 @@ const file_repair_proto_rawDesc = "" +
 	"\rcontent_bytes\x18\x05 \x01(\x04R\fcontentBytes\x12\x1b\n" +
 	"\tonly_asks\x18\x06 \x01(\bR\bonlyAsks\x12\x1d\n" +
 	"\n" +
-	"lacks_room\x18\a \x01(\bR\tlacksRoom\x12\x19\n" +
-	"\bis_spare\x18\b \x01(\bR\aisSpare\"~\n" +
+	"lacks_room\x18\a \x01(\bR\tlacksRoom\"~\n" +
 	"\tCopyPiece\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +

@@ -42,8 +42,6 @@ const (
 	copyBurst = 512 << 10
 	// A copy rests restPerWait times as long as requests wait beyond harmlessWait. With the longest rests, it still moves 6 MiB a second.
 	restPerWait, harmlessWait, longestRest = 32, 500 * time.Microsecond, 40 * time.Millisecond
-	// While searches arrive, a spare copy takes spareCopyTime, or less if it is done by then at leastSpareRate bytes a second.
-	spareCopyTime, leastSpareRate = time.Minute, 2 << 20
 	// A twin that fails is tried in up to copyRounds, as long as it is up. Otherwise one bad moment would send a whole resize to the store.
 	copyRounds = 8
 	// copyGreeting is how long a twin has to begin. After two rounds, one that has stopped is known to be down.
@@ -77,9 +75,6 @@ func (n *Node) SendCopy(req *wire.CopyRequest, stream grpc.ServerStreamingServer
 		if err := n.copying.WaitN(stream.Context(), len(piece.Data)); err != nil {
 			return err
 		}
-		if req.IsSpare && sched.Process.ExpectsRequests() {
-			wait.Sleep(stream.Context(), timeForSpare(len(piece.Data), greeting.Size))
-		}
 		if err := n.letSearchesPass(stream.Context()); err != nil {
 			return err
 		}
@@ -96,15 +91,6 @@ func (n *Node) letSearchesPass(ctx context.Context) error {
 		wait.Sleep(ctx, restAfter(n.probe.Wait()))
 	}
 	return sched.Process.Whole(ctx, sched.Uploading, func() error { return nil })
-}
-
-// timeForSpare returns the time for some bytes of a spare copy of a replica.
-//
-// Resting only once searches wait is too late where every process copies at once, as in a resize. A search needs all of them,
-// so it waits for whichever has just found its core full. Such a copy therefore leaves the cores idle, and doesn't take what is left.
-func timeForSpare(bytes int, replicaBytes uint64) time.Duration {
-	perSecond := max(leastSpareRate, float64(replicaBytes)/spareCopyTime.Seconds())
-	return time.Duration(float64(bytes) / perSecond * float64(time.Second))
 }
 
 func restAfter(coreWait time.Duration) time.Duration {
@@ -203,7 +189,6 @@ func (h *host) askTwins(ctx context.Context, req *wire.CopyRequest, try func(twi
 	req.Shard, req.History, req.Format, req.Epoch = h.number, h.feed.history, release.ShardFormat, newestEpoch(kept.List, max(req.Epoch, kept.LogFloor))
 	req.LacksRoom = req.LacksRoom || h.shortage.hasLasted(0)
 	twins := slices.DeleteFunc(kept.Holders, func(holder *wire.Node) bool { return holder.Name == h.feed.Self.Name })
-	req.IsSpare = len(twins) >= 2
 	rand.Shuffle(len(twins), func(i, j int) { twins[i], twins[j] = twins[j], twins[i] })
 	failure := errDeclined
 	for _, twin := range twins {
