@@ -13,9 +13,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sched"
@@ -42,6 +44,8 @@ const (
 	copyBurst = 512 << 10
 	// A copy rests restPerWait times as long as requests wait beyond harmlessWait. With the longest rests, it still moves 6 MiB a second.
 	restPerWait, harmlessWait, longestRest = 32, 500 * time.Microsecond, 40 * time.Millisecond
+	// While searches arrive, a process begins spare copies at spareRate bytes a second on average, but pauses for under longestSparePause.
+	spareRate, longestSparePause = 4 << 20, 30 * time.Second
 	// A twin that fails is tried in up to copyRounds, as long as it is up. Otherwise one bad moment would send a whole resize to the store.
 	copyRounds = 8
 	// copyGreeting is how long a twin has to begin. After two rounds, one that has stopped is known to be down.
@@ -142,7 +146,7 @@ func (r *replica) seekShortcut() {
 	wait.Sleep(r.life.ctx, time.Duration(r.engine.Stats().IndexBytes/copyRate)*time.Second)
 	for isReplaying() && !r.host.shortcutFailed.Load() && wait.Sleep(r.life.ctx, pauses.NextBackOff()) && isReplaying() {
 		req := &wire.CopyRequest{Epoch: r.position.firstHead, ContentBytes: r.engine.Stats().ContentBytes, OnlyAsks: true}
-		err := r.host.askTwins(r.life.ctx, req, func(twin *wire.Node) error {
+		err := r.host.askTwins(r.life.ctx, req, func(twin *wire.Node, _ bool) error {
 			return r.host.openCopy(r.life.ctx, twin, req, func(*wire.CopyPiece, pieces) error { return nil })
 		})
 		if err == nil && isReplaying() {
@@ -163,7 +167,12 @@ func (r *restorer) copyReplica(kept *wire.GetCheckpointsResponse, epoch uint64) 
 func (r *restorer) copyTwin(epoch uint64) bool {
 	req := &wire.CopyRequest{Epoch: epoch}
 	for range copyRounds {
-		err := r.askTwins(r.ctx, req, func(twin *wire.Node) error { return r.copyFrom(twin, req) })
+		err := r.askTwins(r.ctx, req, func(twin *wire.Node, isSpare bool) error {
+			if isSpare && sched.Process.ExpectsRequests() {
+				return r.copySpare(twin, req)
+			}
+			return r.copyFrom(twin, req)
+		})
 		if err == nil {
 			return true
 		}
@@ -180,8 +189,8 @@ func (r *restorer) copyTwin(epoch uint64) bool {
 }
 
 // askTwins completes a request, so that no twin which is behind the store is copied. It then calls try with each twin that is up, until
-// one succeeds. It returns errDeclined if none is worth another try.
-func (h *host) askTwins(ctx context.Context, req *wire.CopyRequest, try func(twin *wire.Node) error) error {
+// one succeeds. A copy is spare if two are up. It returns errDeclined if none is worth another try.
+func (h *host) askTwins(ctx context.Context, req *wire.CopyRequest, try func(twin *wire.Node, isSpare bool) error) error {
 	kept, err := h.feed.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: h.number, WithHolders: true})
 	if err != nil {
 		return err
@@ -192,7 +201,7 @@ func (h *host) askTwins(ctx context.Context, req *wire.CopyRequest, try func(twi
 	rand.Shuffle(len(twins), func(i, j int) { twins[i], twins[j] = twins[j], twins[i] })
 	failure := errDeclined
 	for _, twin := range twins {
-		err := try(twin)
+		err := try(twin, len(twins) >= 2)
 		if err == nil {
 			return nil
 		}
@@ -266,6 +275,40 @@ func (s *stalledTwins) add(name string) { s.since.Store(name, time.Now()) }
 func (s *stalledTwins) has(name string) bool {
 	since, found := s.since.Load(name)
 	return found && time.Since(since.(time.Time)) < stalledFor
+}
+
+// copySpare is copyFrom for a replica that can wait. A process makes one such copy at a time, after a pause of random length.
+//
+// A copy fills both cores for a moment, and so do the replay and the warming after it. Searches then turn to twins. But in a
+// resize every process has copies to make, so without the pauses all twins would be as busy.
+func (r *restorer) copySpare(twin *wire.Node, req *wire.CopyRequest) error {
+	question := proto.CloneOf(req)
+	question.OnlyAsks = true
+	var size uint64
+	err := r.openCopy(r.ctx, twin, question, func(greeting *wire.CopyPiece, _ pieces) error {
+		size = greeting.Size
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.feed.spareCopies.take(r.ctx, size, func() error { return r.copyFrom(twin, req) })
+}
+
+// sparseTurns lets one copy through at a time.
+type sparseTurns struct{ turn *semaphore.Weighted }
+
+// take calls do in its turn, after a pause that suits a replica of some bytes.
+func (s sparseTurns) take(ctx context.Context, bytes uint64, do func() error) error {
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.turn.Release(1)
+	longest := min(2*float64(bytes)/spareRate, longestSparePause.Seconds())
+	if !wait.Sleep(ctx, time.Duration(rand.Float64()*longest*float64(time.Second))) {
+		return ctx.Err()
+	}
+	return do()
 }
 
 func (r *restorer) copyFrom(twin *wire.Node, req *wire.CopyRequest) error {

@@ -7,11 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
@@ -130,4 +134,29 @@ func TestATwinThatHasStalledOneCopyIsAskedForNoOther(t *testing.T) {
 	r := &restorer{host: newTestHost(t)}
 	r.feed.stalledTwins.add("twin")
 	require.ErrorIs(t, r.copyFrom(&wire.Node{Name: "twin"}, &wire.CopyRequest{}), errDeclined)
+}
+
+// Each of a hundred processes has four new replicas of 40 MiB, as in a wide cluster's resize.
+func TestFewProcessesMakeASpareCopyAtOnceAndAllEndSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const processes, replicas, copyTakes = 100, 4, time.Second
+		var copying atomic.Int32
+		var all sync.WaitGroup
+		for range processes {
+			turns := sparseTurns{semaphore.NewWeighted(1)}
+			for range replicas {
+				all.Go(func() {
+					assert.NoError(t, turns.take(t.Context(), 40<<20, func() error {
+						assert.Less(t, copying.Add(1), int32(processes/2))
+						time.Sleep(copyTakes)
+						copying.Add(-1)
+						return nil
+					}))
+				})
+			}
+		}
+		began := time.Now()
+		all.Wait()
+		require.Less(t, time.Since(began), 90*time.Second)
+	})
 }

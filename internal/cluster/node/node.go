@@ -87,6 +87,8 @@ type Node struct {
 	copying *rate.Limiter
 	// copies bounds those that it receives. They don't wait behind restores, which a slow store may hold up.
 	copies *semaphore.Weighted
+	// spareCopies spreads out those of them that can wait.
+	spareCopies sparseTurns
 	// account is that of its disk, and disk is never nil.
 	account *room.Account
 	disk    atomic.Pointer[diskState]
@@ -122,6 +124,7 @@ func New(config Config) *Node {
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
 	n.copying = rate.NewLimiter(rate.Limit(copyRate*config.Cores), copyBurst)
 	n.copies = semaphore.NewWeighted(int64(max(restores, cores)))
+	n.spareCopies = sparseTurns{semaphore.NewWeighted(1)}
 	n.cuts = semaphore.NewWeighted(1)
 	n.workers = workers.NewPool(2 * smallStages)
 	n.disk.Store(&diskState{})

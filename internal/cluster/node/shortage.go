@@ -94,7 +94,7 @@ func (h *host) twinWithRoom(ctx context.Context) *wire.CopyPiece {
 	if r := h.open.Load(); r != nil {
 		req.Epoch = r.position.applied.Load()
 	}
-	err := h.askTwins(ctx, req, func(twin *wire.Node) error {
+	err := h.askTwins(ctx, req, func(twin *wire.Node, _ bool) error {
 		return h.openCopy(ctx, twin, req, func(greeting *wire.CopyPiece, _ pieces) error {
 			if !greeting.HasRoom {
 				return errDeclined
