@@ -81,10 +81,19 @@ func (p *push) awaitBacklog(ctx context.Context) error {
 	if !first.take(ctx, 1) {
 		return budget.places.refusal()
 	}
+	if !holdLine(ctx, forBacklog, func(ctx context.Context) error { return p.awaitStart(ctx, bulk) }) {
+		return budget.places.refusal()
+	}
+	return nil
+}
+
+// awaitStart is the wait of the first in line.
+func (p *push) awaitStart(ctx context.Context, bulk *bulkLine) error {
+	budget := p.in.budget
 	for asked := time.Now(); !bulk.starts.Allow(); {
 		untilNext := time.Duration((1 - bulk.starts.Tokens()) / float64(bulk.starts.Limit()) * float64(time.Second))
 		if !wait.Sleep(ctx, min(max(untilNext, time.Millisecond), bulkPoll)) {
-			return budget.places.refusal()
+			return ctx.Err()
 		}
 		if time.Since(asked) < bulkPoll {
 			continue

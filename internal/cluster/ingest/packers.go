@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/spur-search/spur/internal/base/fading"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -55,7 +56,7 @@ type packers struct {
 	// avoided says when each packer that has failed is next tested.
 	avoided map[string]time.Time
 	// bytes counts those of this gateway's small pushes.
-	bytes fadingSum
+	bytes fading.Value
 }
 
 // ListGateways takes the addresses of all gateways, sorted. Until then, this one stores all of its own pushes.
@@ -69,7 +70,7 @@ func (in *Ingester) ListGateways(addresses []string) {
 
 // rate returns this gateway's bytes a second.
 func (p *packers) rate(now time.Time) float64 {
-	return p.bytes.at(now, rateMemory) / rateMemory.Seconds()
+	return p.bytes.At(now, fading.Exponential(rateMemory)) / rateMemory.Seconds()
 }
 
 // needed returns the cluster's bytes a second, in packerBytes.
@@ -112,7 +113,7 @@ func (p *packers) choose(bytes int, marker *wire.StoreMarker) string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	p.bytes.add(float64(bytes), now, rateMemory)
+	p.bytes.Add(float64(bytes), now, fading.Exponential(rateMemory))
 	own, listed := slices.BinarySearch(p.gateways, p.self)
 	if !listed {
 		return ""

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/base/fading"
 	"github.com/spur-search/spur/internal/base/limits"
 )
 
@@ -32,7 +33,7 @@ type places struct {
 	byToken map[string]int
 	byOwner map[[2]string]int
 	// ended counts the pushes that have ended, each of which fades with paceMemory.
-	ended fadingSum
+	ended fading.Value
 	// booked is when the last client that was refused should come back.
 	booked time.Time
 }
@@ -69,7 +70,7 @@ func (p *places) stay(who party) (leave func(), err error) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		decrement(p.byOwner, key)
-		p.ended.add(1, time.Now(), paceMemory)
+		p.ended.Add(1, time.Now(), fading.Exponential(paceMemory))
 	}, nil
 }
 
@@ -89,7 +90,7 @@ func (p *places) refusal() error {
 // book refuses a push, and tells it to come back after all that were refused before it. The caller holds mu.
 func (p *places) book() error {
 	now := time.Now()
-	pace := min(slowestPace, time.Duration(float64(paceMemory)/max(1, p.ended.at(now, paceMemory))))
+	pace := min(slowestPace, time.Duration(float64(paceMemory)/max(1, p.ended.At(now, fading.Exponential(paceMemory)))))
 	refusal := busy("this gateway is busy with other pushes")
 	refusal.RetryAfter = min(max(0, p.booked.Sub(now))+pace, longestRetryAfter)
 	p.booked = now.Add(refusal.RetryAfter)

@@ -28,6 +28,8 @@ var (
 		Name: "spur_push_line_held_seconds_total", Help: "The time for which this gateway's line of pushes stood still, by what it waited for.",
 	}, []string{"for"})
 	forShards, forSearches, forCores = lineHeld.WithLabelValues("shards"), lineHeld.WithLabelValues("searches"), lineHeld.WithLabelValues("cores")
+	// forBacklog is in the second line, of bulk.
+	forBacklog = lineHeld.WithLabelValues("backlog")
 )
 
 // holdLine times one wait of the first push in line, and reports whether it ended well.
