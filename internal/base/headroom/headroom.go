@@ -24,12 +24,22 @@ const (
 	apart = 30 * time.Second
 	// minPercent is cheap, because a large heap here is mostly bytes and numbers, which hold no pointers to follow.
 	minPercent = 25
+	// Near a limit on memory, the room shrinks to one part in leastRoomShare of what is used.
+	leastRoomShare = 16
 	// runtimeFloor is the live heap that the runtime assumes when it is smaller.
 	runtimeFloor = 4 << 20
 )
 
 // Keep sets the collector's pace after each collection, for the life of the process. Call it once.
-func Keep() { pace(reading{}) }
+func Keep() {
+	if memory, isKnown := ReadMemory(); isKnown {
+		allowed.Store(uint64(memory.Limit))
+	}
+	pace(reading{})
+}
+
+// allowed is the memory past which the process is killed, or 0 if that isn't known.
+var allowed atomic.Uint64
 
 var widened atomic.Bool
 
@@ -67,8 +77,17 @@ var operatorsLimit = debug.SetMemoryLimit(-1)
 // heap would otherwise multiply one that a burst has made large. And the holes that huge buffers leave go back to the system.
 func setPace(live, perSecond uint64) {
 	debug.SetGCPercent(percent(live, perSecond))
-	room := max(mostRoom(), live*minPercent/100)
-	debug.SetMemoryLimit(min(operatorsLimit, int64(besidesHeap()+live+room*3/2)))
+	used, room := besidesHeap()+live, max(mostRoom(), live*minPercent/100)*3/2
+	debug.SetMemoryLimit(min(operatorsLimit, int64(used+roomWithin(allowed.Load(), used, room))))
+}
+
+// roomWithin keeps garbage from getting a process killed whose live memory would fit. It leaves half of what is free for a burst.
+// With next to nothing free, the process is better killed than left to do nothing but collect.
+func roomWithin(allowed, used, wanted uint64) uint64 {
+	if allowed == 0 {
+		return wanted
+	}
+	return min(wanted, max((allowed-min(allowed, used))/2, used/leastRoomShare))
 }
 
 // besidesHeap returns the memory that counts toward the runtime's limit, and has no room for objects.

@@ -50,3 +50,10 @@ func TestOnlyABusyProcessGetsMoreRoomThanGoGives(t *testing.T) {
 		require.EqualValues(t, c.room, c.live*uint64(percent(c.live*mb, c.perSecond*mb))/100, "%+v", c)
 	}
 }
+
+func TestGarbageGetsOnlyHalfOfWhatALimitLeavesFree(t *testing.T) {
+	const used, wanted = 800, 768
+	for allowed, room := range map[uint64]uint64{0: wanted, 8000: wanted, 1024: 112, 810: used / leastRoomShare, 500: used / leastRoomShare} {
+		require.Equal(t, room, roomWithin(allowed, used, wanted), allowed)
+	}
+}

@@ -33,7 +33,7 @@ var (
 	cgroupV2 = cgroupFiles{"/sys/fs/cgroup", "memory.current", []string{"memory.max", "memory.high"}, [2]string{"active_file", "inactive_file"}}
 )
 
-// ReadMemory returns the tightest of the machine's memory and that of the process's cgroups.
+// ReadMemory returns the tightest of the machine's memory and that of the process's cgroups, and its limit on data.
 // It returns false on a system that doesn't say.
 func ReadMemory() (Memory, bool) {
 	proc, err := procfs.NewDefaultFS()
@@ -49,6 +49,7 @@ func ReadMemory() (Memory, bool) {
 	if err != nil {
 		return memory, true
 	}
+	memory = tightenByRlimit(memory, self)
 	groups, _ := self.Cgroups() // A kernel may have none.
 	for _, group := range groups {
 		if slices.Contains(group.Controllers, "memory") {
@@ -58,6 +59,18 @@ func ReadMemory() (Memory, bool) {
 		}
 	}
 	return memory, true
+}
+
+// tightenByRlimit applies RLIMIT_DATA, which `ulimit -d` and systemd's LimitDATA set.
+func tightenByRlimit(memory Memory, self procfs.Proc) Memory {
+	limits, err := self.Limits()
+	if err != nil || limits.DataSize >= uint64(memory.Limit) {
+		return memory
+	}
+	status, _ := self.NewStatus() // Without it, nothing counts as used.
+	memory.Limit = int64(limits.DataSize)
+	memory.Spare = min(memory.Spare, memory.Limit-int64(status.VmData))
+	return memory
 }
 
 // tighten applies the limits of a group and of those above it. In a container, only the root may be there to read.
