@@ -4411,8 +4411,10 @@ type Reports struct {
 	// That gateway's.
 	Release *Release `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
 	Zone    string   `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	// The address of a gateway that only shows that it can call this catalog. It then sets nothing else.
-	Caller        string `protobuf:"bytes,760,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The address of a gateway that only shows that it can call this catalog. It then sets nothing else but answered.
+	Caller string `protobuf:"bytes,760,opt,name=caller,proto3" json:"caller,omitempty"`
+	// How many of that gateway's earlier reports a leader has answered. While that grows, it has a leader, however slow either is.
+	Answered      uint64 `protobuf:"varint,761,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4480,6 +4482,13 @@ func (x *Reports) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *Reports) GetAnswered() uint64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
 }
 
 // Feeders lists the gateways that the leader has lately heard from, sorted.
@@ -6505,13 +6514,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"+\n" +
 	"\aUpdates\x12 \n" +
-	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"\x9e\x01\n" +
+	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"\xbb\x01\n" +
 	"\aReports\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12(\n" +
 	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x17\n" +
-	"\x06caller\x18\xf8\x05 \x01(\tR\x06caller\"{\n" +
+	"\x06caller\x18\xf8\x05 \x01(\tR\x06caller\x12\x1b\n" +
+	"\banswered\x18\xf9\x05 \x01(\x04R\banswered\"{\n" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +

@@ -171,6 +171,8 @@ type replica struct {
 	lastDecision time.Duration
 	// logStalled is when an election last found etcd silent. Only yields uses it.
 	logStalled time.Time
+	// leaderExcused is when a leader whose log was still last answered a read. Only unexcusedStillness uses it.
+	leaderExcused time.Time
 
 	governor     pacing.Governor
 	scrubClaim   scrubClaim

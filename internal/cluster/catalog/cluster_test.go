@@ -100,6 +100,8 @@ type member struct {
 	// toFold delays the entries that have arrived, and arriving is the one that it holds.
 	toFold   gate
 	arriving atomic.Pointer[log.Entry]
+	// appends delays only its writes to the log.
+	appends gate
 	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
 	cutFromStore, cannotCheckpoint atomic.Bool
 	// nextStampHangs leaves its next look at a stamp unanswered.
@@ -383,6 +385,9 @@ func (l link) Seen(ctx context.Context) (log.Position, error) {
 
 func (l link) Append(ctx context.Context, after log.Position, payload, anchor []byte) (log.Entry, error) {
 	return through(ctx, l, func() (log.Entry, error) {
+		if err := l.appends.pass(ctx); err != nil {
+			return log.Entry{}, err
+		}
 		if l.logFull.Load() {
 			return log.Entry{}, log.ErrFull
 		}

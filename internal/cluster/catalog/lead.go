@@ -27,6 +27,9 @@ const (
 	electionAfter = 1500 * time.Millisecond
 	// unfitElectionAfter is the same for a replica that fails checkFitToLead. It does stand, since revocations need a leader and no store.
 	unfitElectionAfter = 2 * electionAfter
+	// From askLeaderAfter on, a follower asks a leader whose log is still whether it can read the log. If so, the stall is
+	// likely etcd's, and the wait for an election begins anew, until the log has been still for longestExcuse.
+	askLeaderAfter, longestExcuse = electionAfter / 2, 5 * time.Second
 	// takeoverDelay is the same for a replica that has the leader's address. A forerunner that still ran would have written by then.
 	takeoverDelay = 2 * heartbeat
 	// tick is how often the leader looks for decisions that only time has made due.
@@ -79,8 +82,9 @@ func (r *replica) lead() {
 // campaign appends an entry, and so takes over, if the log is new or its leader seems gone, or gateways or the store can be reached by this replica and not by the leader.
 func (r *replica) campaign() {
 	r.mu.Lock()
-	meta, still := r.last, time.Since(r.lastEntry)
+	meta, lastEntry := r.last, r.lastEntry
 	r.mu.Unlock()
+	still := r.unexcusedStillness(lastEntry)
 	due := electionAfter
 	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
 		due = takeoverDelay // It has this address, so it is almost surely dead.
@@ -88,13 +92,17 @@ func (r *replica) campaign() {
 	if meta.Resigned {
 		due = 0
 	}
-	now := time.Now()
+	now, reason := time.Now(), "the log is still"
 	switch {
 	case meta.Epoch == 0:
 		if !r.founding {
 			return
 		}
-	case r.sought.outdoes(now, meta), meta.Unhealthy && r.leaderHealth.canRelieve(now):
+		reason = "the log is new"
+	case r.sought.outdoes(now, meta):
+		reason = "gateways don't reach the leader"
+	case meta.Unhealthy && r.leaderHealth.canRelieve(now):
+		reason = "the leader can't write to the object store"
 	case still < due, r.yields(still):
 		return
 	}
@@ -104,6 +112,23 @@ func (r *replica) campaign() {
 	}
 	r.append(after, batch, nil)
 	r.appender.finishApplying()
+	if r.leads() {
+		slog.Info("this catalog has taken the lead", "reason", reason, "last_entry_age", time.Since(lastEntry).Round(time.Millisecond))
+	}
+}
+
+// unexcusedStillness returns for how long the leader has shown no sign of life. It returns by the time that an election is due.
+func (r *replica) unexcusedStillness(lastEntry time.Time) time.Duration {
+	silence := min(time.Since(lastEntry), time.Since(r.leaderExcused))
+	if silence < askLeaderAfter || silence >= electionAfter || time.Since(lastEntry) >= longestExcuse {
+		return silence
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, electionAfter-silence)
+	defer cancel()
+	if begun, err := callLeader(ctx, r, wire.CatalogClient.Begin, &wire.BeginRequest{}); err == nil && begun.FromLeader {
+		r.leaderExcused = time.Now()
+	}
+	return min(time.Since(lastEntry), time.Since(r.leaderExcused))
 }
 
 // yields reports whether this replica leaves an election to the others for now. The log has been still for so long.

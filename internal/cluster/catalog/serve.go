@@ -264,13 +264,13 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 		return nil, err
 	}
 	if req.Caller != "" {
-		r.sought.noteCaller(time.Now(), req.Caller)
+		r.sought.noteCaller(time.Now(), req.Caller, req.Answered)
 		return &wire.Feeders{}, nil
 	}
 	meta := r.state.Meta()
 	history := meta.Cluster.History()
 	if req.Feeder != "" {
-		r.sought.note(time.Now(), req.Feeder)
+		r.sought.note(time.Now(), req.Feeder, req.Answered)
 	}
 	feeders := &wire.Feeders{StandingIn: r.standsIn(), Catalogs: r.scrubClaim.running()}
 	_, err = s.tellLeader(func(l *leader.Leader) {

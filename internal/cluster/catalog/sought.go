@@ -17,7 +17,8 @@ const (
 	leaderLostAfter = 2 * claimEvery
 )
 
-// sought holds, for each gateway, the latest run of calls in which it offered this catalog its reports.
+// sought holds, for each gateway, the latest run of calls in which it offered this catalog its reports, and no leader answered any.
+// A report also comes here if the leader or the gateway is merely slow, as in an import. The leader's answer then ends the run.
 type sought struct {
 	mu   sync.Mutex
 	runs map[string]callRun
@@ -31,16 +32,20 @@ func newSought(now time.Time) *sought {
 	return &sought{runs: map[string]callRun{}, callers: map[string]time.Time{}, leaderReached: now}
 }
 
-type callRun struct{ first, last time.Time }
+type callRun struct {
+	first, last time.Time
+	// answered is the gateway's wire.Reports.Answered.
+	answered uint64
+}
 
 func (r callRun) hasEnded(now time.Time) bool { return now.Sub(r.last) > soughtGap }
 
-func (s *sought) note(now time.Time, gateway string) {
+func (s *sought) note(now time.Time, gateway string, answered uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	run := s.runs[gateway]
-	if run.hasEnded(now) {
-		run.first = now
+	if run.hasEnded(now) || answered != run.answered {
+		run.first, run.answered = now, answered
 		maps.DeleteFunc(s.runs, func(_ string, other callRun) bool { return other.hasEnded(now) })
 	}
 	run.last = now
@@ -48,11 +53,14 @@ func (s *sought) note(now time.Time, gateway string) {
 }
 
 // noteCaller takes a gateway's word that it can call this catalog.
-func (s *sought) noteCaller(now time.Time, gateway string) {
+func (s *sought) noteCaller(now time.Time, gateway string, answered uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.callers, func(_ string, last time.Time) bool { return now.Sub(last) > soughtGap })
 	s.callers[gateway] = now
+	if answered > s.runs[gateway].answered {
+		delete(s.runs, gateway)
+	}
 }
 
 func (s *sought) noteLeaderReached(now time.Time) {

@@ -65,6 +65,8 @@ type Client struct {
 	cutWatch *cutWatch
 	// reportFailed says that the last report didn't reach the leader.
 	reportFailed atomic.Bool
+	// reportsAnswered counts those that did.
+	reportsAnswered atomic.Uint64
 	// damaged is the last long set of damaged repositories that a Begin returned.
 	damaged atomic.Pointer[wire.RepoSet]
 }
@@ -207,16 +209,19 @@ func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStat
 	return askLeader(ctx, c, orRelayed(c, wire.CatalogClient.Status, wire.CatalogClient.RelayStatus), req)
 }
 
-// Report passes the progress of shard processes to the leader, and returns the feeders that it knows.
+// Report passes the progress of shard processes to the leader, and returns the feeders that it knows. It changes req.
 func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, error) {
 	// A process makes one report at a time, and writes wait for reports. So it looks for the leader however many others do.
 	// It goes on while the process is cut off, which keeps the dials coming.
 	report := orUnlisted(c, wire.CatalogClient.Report)
+	req.Answered = c.reportsAnswered.Load()
 	policy := hedge.Policy{Favourite: &c.leader.favourite, Delay: leaderHedge, Limit: callTimeout, Final: rpc.IsFinal}
 	feeders, err := tryUntilFinal(ctx, c, policy, func(ctx context.Context, i int) (*wire.Feeders, error) { return report(c.replica(i), ctx, req) })
 	c.reportFailed.Store(err != nil)
 	if feeders.GetStandingIn() {
 		c.reportToAll(context.WithoutCancel(ctx), req)
+	} else if err == nil {
+		c.reportsAnswered.Add(1)
 	}
 	return feeders, err
 }
@@ -224,7 +229,7 @@ func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, 
 // ShowReach tells each of several catalogs that a gateway can call it. One that all can call takes over from a leader that some can't.
 func (c *Client) ShowReach(ctx context.Context, gateway string) {
 	if len(c.replicas()) > 1 {
-		c.reportToAll(ctx, &wire.Reports{Caller: gateway})
+		c.reportToAll(ctx, &wire.Reports{Caller: gateway, Answered: c.reportsAnswered.Load()})
 	}
 }
 
