@@ -188,6 +188,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [rehearsals](rehearsals.md) | How a huge repository's change of access, or a huge push, holds up nobody else. **Partly superseded by [deferred-refiling](deferred-refiling.md)** |
 | [deferred-refiling](deferred-refiling.md) | How such a change holds at once, and the log waits for rehearsals |
 | [what-limits-an-import](what-limits-an-import.md) | How many writes a store gets at once, and what grew with an import's backlog |
+| [searches-off-the-leader](searches-off-the-leader.md) | How followers begin searches without waiting for an entry, and the witnesses' packets |
 | [cost-of-the-leader](cost-of-the-leader.md) | What a push and a search cost the leader, and the hunt for a stall of all pushes |
 | [waits-of-a-wide-push](waits-of-a-wide-push.md) | Why the wide import was slow with every role idle, a quicker decision, and what the catalogs spend at the peak |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |

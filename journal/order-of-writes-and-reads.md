@@ -14,7 +14,7 @@ from a follower, and answers that made no entry. Each had been argued safe alone
 | Keep the lease, and always wait for the fold | Not built. A frozen leader would still answer from it. |
 | **No lease: every read asks the witnesses, and waits for the fold** | Chosen. It is the path that followers always took, and it assumes nothing about clocks. |
 
-The lease had saved [0.15 to 0.7 ms of CPU a search](begin-read.md). Searches still begin at the leader, which gets each entry first.
+The lease had saved [0.15 to 0.7 ms of CPU a search](begin-read.md). Searches still began at the leader, [until later](searches-off-the-leader.md).
 
 ## Writes
 

@@ -1,5 +1,7 @@
 # Asking the shards while the witnesses confirm
 
+[Any catalog now does this](searches-off-the-leader.md), also while it applies an entry.
+
 ## The problem
 
 A search makes two round trips before it asks a shard: to the catalog, and from there to [the witnesses](witnesses.md). On real machines with a round trip of 2 ms, at the peak,

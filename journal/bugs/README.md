@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since b65a846a
 
+- [An import unseated the catalogs' leader](an-import-unseated-the-leader.md)
 - [A gateway that had just started believed a drill's catalog](a-starting-gateway-believed-a-drills-catalog.md)
 - [A script's numbered pages mixed commits, or got 410 for an hour](numbered-pages-of-scripts.md)
 - [A failing part kept a removed person, or cost other organisations](failing-parts-cost-other-organisations.md)
