@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -125,7 +126,7 @@ func (f *Follower) joinUnhurried(b *sharedRead, fetch readPosition) *HeadRead {
 	}
 	read, pause := newHeadRead(), UnhurriedPace-time.Since(b.latest)
 	b.next = read
-	if b.slowStreak < FarAfter || pause <= 0 {
+	if b.slowStreak < FarAfter || pause <= 0 || os.Getenv("EXP_ALL") != "" {
 		f.makeDue(b, fetch)
 		return read
 	}
