@@ -68,7 +68,7 @@ func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo,
 	if err != nil {
 		return nil, nil, err
 	}
-	conn, info, err := d.TransportCredentials.ServerHandshake(delay(under, false))
+	conn, info, err := d.TransportCredentials.ServerHandshake(under)
 	if err != nil || info.(credentials.TLSInfo).State.NegotiatedProtocol != muxProtocol {
 		return conn, info, err
 	}
@@ -91,7 +91,7 @@ func (q quietCredentials) ClientHandshake(ctx context.Context, authority string,
 	if err != nil {
 		return nil, nil, err
 	}
-	conn, info, err := q.TransportCredentials.ClientHandshake(ctx, authority, delay(under, true))
+	conn, info, err := q.TransportCredentials.ClientHandshake(ctx, authority, under)
 	if err == nil {
 		err = q.pool.loyalty.admit(q.address, info.(credentials.TLSInfo).State, raw)
 	}
@@ -155,7 +155,7 @@ func (p *Pool) dialMux(ctx context.Context, addr string, isWanted func() bool) (
 	config := cmp.Or(p.configFor(addr), &tls.Config{})
 	config.NextProtos = []string{muxProtocol}
 	under, err := quietly(raw)
-	conn := tls.Client(delay(under, false), config)
+	conn := tls.Client(under, config)
 	if err == nil {
 		err = conn.HandshakeContext(ctx)
 	}

@@ -179,24 +179,12 @@ func (c *cluster) startChild(p local.Process, child Child, wrapper ...string) lo
 }
 
 func (c *cluster) startCatalogs() {
-	var members []string
-	for i := range 3 {
-		members = append(members, fmt.Sprintf("etcd%d=%s", i, c.address(etcdPort+50+i)))
-	}
-	for i := range 3 {
-		etcd := c.newProcess("etcd", i, etcdPort)
-		c.start(etcd, nil, c.spur(etcd, "--name", etcd.Name, "--listen", etcd.Addr, "--data", c.path(etcd.Name), "--members", strings.Join(members, ","))...)
-	}
+	etcd := c.newProcess("etcd", 0, etcdPort)
+	c.start(etcd, nil, c.spur(etcd, "--listen", etcd.Addr, "--data", c.path(etcd.Name), "--members", "etcd="+c.address(etcdPort+1))...)
 	for i := range catalogs {
 		p := c.newProcess(roleCatalog, i, catalogPort)
-		own := c.address(etcdPort + i)
-		if os.Getenv("EXP_NEAR") != "" {
-			own = ""
-		}
-		list := c.addresses("etcd")
-		list = append(list[i:], list[:i]...)
-		c.start(p, nil, append([]string{"env", "EXP_OWN=" + own}, c.spur(p, "--listen", p.Addr, "--data", c.path(p.Name), "--store", c.path("store"), "--etcd", strings.Join(list, ","),
-			"--shards", strconv.Itoa(c.Shards), "--min-nodes", strconv.Itoa(c.Processes))...)...)
+		c.start(p, nil, c.spur(p, "--listen", p.Addr, "--data", c.path(p.Name), "--store", c.path("store"), "--etcd", etcd.Addr,
+			"--shards", strconv.Itoa(c.Shards), "--min-nodes", strconv.Itoa(c.Processes))...)
 	}
 }
 

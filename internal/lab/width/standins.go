@@ -6,17 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/local"
-	"github.com/spur-search/spur/internal/lab/stages"
 	"github.com/spur-search/spur/internal/lab/standin"
 )
 
@@ -85,44 +81,7 @@ func StandIns(ctx context.Context, t *Trial, shape Shape) error {
 	t.printHeading()
 	switch c.Fault {
 	case "":
-		player.Play(ctx, load.Traffic{Duration: 2 * time.Second, Searches: t.Traffic.Searches, Pushes: t.Traffic.Pushes})
-		var metrics []string
-		for _, p := range c.processes {
-			if p.Role == roleGateway || p.Role == roleCatalog {
-				metrics = append(metrics, p.Metrics)
-			}
-		}
-		count := func() map[string]float64 {
-			sums := map[string]float64{}
-			for _, p := range c.processes {
-				if p.Metrics == "" {
-					continue
-				}
-				out, _ := exec.Command("curl", "-s", "http://"+p.Metrics+"/metrics").Output()
-				for line := range strings.Lines(string(out)) {
-					name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-					v, _ := strconv.ParseFloat(value, 64)
-					if strings.HasPrefix(name, "spur_search_provisional") {
-						sums[name[29:]] += v
-					}
-					if p.Role == "etcd" && (name == "spur_calls_served_total" || name == "process_cpu_seconds_total") {
-						sums["etcd "+name[:12]] += v
-					}
-				}
-			}
-			return sums
-		}
-		before := count()
-		done := make(chan error)
-		go func() { done <- stages.Report(ctx, t.Out, metrics, t.Traffic.Duration, false) }()
-		_, err := t.play(ctx, player, t.Traffic, c.processes, phase{"peak", t.Traffic.Duration})
-		<-done
-		after := count()
-		for k := range after {
-			after[k] = float64(int(100*(after[k]-before[k])/t.Traffic.Duration.Seconds())) / 100
-		}
-		fmt.Fprintln(t.Out, "a second:", after)
-		return err
+		return t.playInSteps(ctx, player, c.processes)
 	case overload:
 		return c.playOverload(ctx, player, c.processes)
 	default:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -32,8 +31,6 @@ const seenLimit = time.Second
 // witnessHedge is how long Seen waits for the majority that was quickest last time, before it asks the others too. Each entry
 // is told to all, which keeps that choice fresh. A catalog usually has a member on its own machine, so this halves its packets to others.
 const witnessHedge = 6 * time.Millisecond
-
-var expNotice, _ = time.ParseDuration(os.Getenv("EXP_NOTICE"))
 
 var errUnwitnessed = errors.New("no majority of etcd's members answers; are they all up, and all listed?")
 
@@ -123,7 +120,7 @@ func (l *Etcd) Seen(ctx context.Context) (Position, error) {
 		return l.Head(ctx)
 	}
 	for {
-		heard, err := l.tell(ctx, &wire.LogPosition{}, len(l.witnesses)/2+1+len(os.Getenv("EXP_ALL")), seenLimit)
+		heard, err := l.tell(ctx, &wire.LogPosition{}, len(l.witnesses)/2+1, seenLimit)
 		if heard.sealed {
 			return Position{}, ErrMoved
 		}
@@ -145,7 +142,6 @@ func (l *Etcd) witness(ctx context.Context, p Position) (through uint64, err err
 	if !l.isWitnessed() {
 		return p.Epoch, nil
 	}
-	time.Sleep(expNotice)
 	heard, err := l.tell(ctx, p.message(), len(l.witnesses), callLimit)
 	return heard.oldest.Epoch, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -126,7 +125,7 @@ func (f *Follower) joinUnhurried(b *sharedRead, fetch readPosition) *HeadRead {
 	}
 	read, pause := newHeadRead(), UnhurriedPace-time.Since(b.latest)
 	b.next = read
-	if b.slowStreak < FarAfter || pause <= 0 || os.Getenv("EXP_ALL") != "" {
+	if b.slowStreak < FarAfter || pause <= 0 {
 		f.makeDue(b, fetch)
 		return read
 	}
