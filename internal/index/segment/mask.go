@@ -200,6 +200,7 @@ func (s *Segment) VisibleInNarrow(v *Mask) int {
 func (s *Segment) Seeing(sc *Scratch, mask *Mask) *Segment {
 	view := s.Using(sc)
 	view.finder.mask = mask
+	sc.noteView(&view.finder)
 	return view
 }
 

@@ -48,9 +48,9 @@ func (n *narrowing) chooseRead(spans []disk.Span) []disk.Span {
 		next.found().textsRead += unread
 		return fd.stored.appendMissingText(spans, n.blocks)
 	case fd.reader.meter != nil && fd.reader.meter.Slow >= manyWaits:
-		return appendLeading(spans, n.rest)
+		spans = appendLeading(spans, n.rest[1:])
 	}
-	return appendLeading(spans, n.rest[:1])
+	return append(spans, fd.spanOf(&next.found().openList))
 }
 
 // listsForText counts the reads that the blocks' text would spare.

@@ -43,9 +43,24 @@ func TestCandidatesAreTheSameWhateverIsCached(t *testing.T) {
 	})
 }
 
-// coldSteps searches a segment of which nothing is cached, and which has some lines far apart among many numbers.
-// It returns an "a" for each range that is asked for, and an "r" for each that is read.
-func coldSteps(t *testing.T, lines []string, plan *planner.Plan) (steps string, found int) {
+// coldDisk has segments of which nothing is cached.
+type coldDisk struct {
+	*disktest.FS
+	disk *disk.Disk
+	// steps has an "a" for each range that is asked for, and an "r" for each that is read.
+	steps string
+}
+
+func newColdDisk() *coldDisk {
+	d := &coldDisk{FS: disktest.New()}
+	d.disk = d.Disk(64)
+	d.OnPrefetch = func(disk.Span) { d.steps += "a" }
+	d.AfterRead = func([]byte) error { d.steps += "r"; return nil }
+	return d
+}
+
+// add makes a segment that has some lines far apart among many numbers.
+func (d *coldDisk) add(t *testing.T, name string, lines ...string) *Segment {
 	var texts [][]byte
 	for i := range 20_000 {
 		texts = append(texts, fmt.Appendf(nil, "%x\n", uint64(i)*0x9e3779b97f4a7c15))
@@ -55,17 +70,20 @@ func coldSteps(t *testing.T, lines []string, plan *planner.Plan) (steps string, 
 	}
 	stored, err := os.ReadFile(write(t, docsOf(texts)).stored.path.Name)
 	require.NoError(t, err)
-	fs := disktest.New()
-	path := fs.Disk(64).Path("segment")
-	require.NoError(t, path.Write(stored))
-	s, err := Open(path)
+	require.NoError(t, d.disk.Path(name).Write(stored))
+	s, err := Open(d.disk.Path(name))
 	require.NoError(t, err)
-	defer s.Release()
-	mask := maskOfAll(s)
-	fs.OnPrefetch = func(disk.Span) { steps += "a" }
-	fs.AfterRead = func([]byte) error { steps += "r"; return nil }
-	found = len(allBlocks(s.Seeing(&Scratch{Meter: new(disk.Meter)}, mask).Candidates(Compile(plan, false))))
-	return steps, found
+	t.Cleanup(s.Release)
+	d.steps = ""
+	return s
+}
+
+// coldSteps searches one such segment.
+func coldSteps(t *testing.T, lines []string, plan *planner.Plan) (steps string, found int) {
+	d := newColdDisk()
+	s := d.add(t, "segment", lines...)
+	found = len(allBlocks(s.Seeing(&Scratch{Meter: new(disk.Meter)}, maskOfAll(s)).Candidates(Compile(plan, false))))
+	return d.steps, found
 }
 
 func TestABlocksTextTakesThePlaceOfListsOnDisk(t *testing.T) {
@@ -89,4 +107,37 @@ func TestAlternativesWaitForTheDiskTogether(t *testing.T) {
 	steps, found := coldSteps(t, names, plan)
 	require.Equal(t, len(names), found)
 	require.Regexp(t, "^a+r+aaarrr$", steps, "the first lists, and then the texts")
+}
+
+func TestAListOnDiskIsAskedForInEachSegmentThatTheCallerReads(t *testing.T) {
+	d := newColdDisk()
+	first, second, hidden := d.add(t, "first"), d.add(t, "second"), d.add(t, "hidden")
+	scratch, none := &Scratch{Meter: &disk.Meter{Slow: someWaits}}, hidden.NewMask(DocRange{})
+	view := first.Seeing(scratch, maskOfAll(first))
+	second.Seeing(scratch, maskOfAll(second))
+	hidden.Seeing(scratch, &none)
+	require.Positive(t, view.Candidates(Compile(literal("123"), false)).Estimate())
+	require.Equal(t, "ar", d.steps)
+}
+
+func TestAFewDocsAreTriedOnTheCachedListsFirst(t *testing.T) {
+	d := newColdDisk()
+	s := d.add(t, "segment", "xyz\n", "qzj\n")
+	search := func(within Within, words ...string) []uint32 {
+		plan := &planner.Plan{Op: planner.And}
+		for _, word := range words {
+			plan.Kids = append(plan.Kids, literal(word))
+		}
+		return allBlocks(s.Seeing(new(Scratch), maskOfAll(s)).CandidatesWithin(Compile(plan, false), within))
+	}
+	withDigits := search(nil, "123")
+	var others []uint32
+	for doc := uint32(0); len(others) < 300; doc++ {
+		if !slices.Contains(withDigits, doc) {
+			others = append(others, doc)
+		}
+	}
+	d.steps = ""
+	require.Empty(t, search(Within{{s.SetOf(others)}}, "qzj", "123"))
+	require.Empty(t, d.steps)
 }
