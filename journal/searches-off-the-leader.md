@@ -24,7 +24,7 @@ but for a list of fields that no round reads, and the page goes by the second. *
 
 The old rule stopped guessing for 16 reads after each miss. A miss is now a hedge, with a hedge's budget of one in ten. A catalog that knows of a later entry than it has doesn't guess.
 
-A gateway whose reads have come to the leader asks all catalogs for an empty read, at most once a second, and moves to the first follower that answers. Hedges move it off a slow one, as before.
+A gateway whose reads have come to the leader asks all catalogs for an empty read, at most once a second, and moves to the first follower that answers. Hedges move it off a slow one, and go to the other follower first. That last rule came after the runs below.
 
 ## Numbers
 

@@ -20,6 +20,8 @@ type Policy struct {
 	// Delay is how long an attempt may take before another joins it, Pause spaces
 	// attempts once every peer has had one, and Limit ends the call.
 	Delay, Pause, Limit time.Duration
+	// Backwards tries the peers that precede the favourite first.
+	Backwards bool
 	// Repeat lets a peer be asked again while an attempt on it is under way.
 	Repeat bool
 	// Once asks each peer only once. When all have failed, the call ends with all their errors.
@@ -119,7 +121,7 @@ func (r *race[T]) run(untilNext time.Duration) (last outcome[T]) {
 				continue
 			}
 			for range r.Peers {
-				peer := (r.first + turn) % r.Peers
+				peer := r.peerAt(turn)
 				turn++
 				if r.Repeat || !busy[peer] {
 					busy[peer] = true
@@ -139,6 +141,13 @@ func (r *race[T]) run(untilNext time.Duration) (last outcome[T]) {
 			return outcome[T]{err: fmt.Errorf("%w (%w)", r.ctx.Err(), last.err)}
 		}
 	}
+}
+
+func (r *race[T]) peerAt(turn int) int {
+	if r.Backwards {
+		turn = r.Peers - turn%r.Peers
+	}
+	return (r.first + turn) % r.Peers
 }
 
 func (r *race[T]) try(peer int) {

@@ -136,6 +136,8 @@ func tryEach[Resp any](ctx context.Context, c *Client, policy hedge.Policy, atte
 
 func tryUntilFinal[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
 	policy.Peers, policy.Pause = len(c.replicas()), retryPause
+	// A follower's hedge goes to another follower. The leader would keep the reads that it won, until leaveLeader moved them.
+	policy.Backwards = int(policy.Favourite.Load()+1)%policy.Peers == int(c.leader.favourite.Load())
 	resp, err := hedge.Call(ctx, policy, attempt)
 	if !rpc.IsFinal(err) {
 		return resp, rpc.Unavailable("no catalog answered: %v", err)

@@ -153,3 +153,18 @@ func TestPushesReadsAddLittleToCatalogsThatAreAllSlow(t *testing.T) {
 		require.LessOrEqual(t, calls, int32(pushes+pushes/hedge.CallsPerHedge+savedHedges))
 	})
 }
+
+func TestASlowFollowersReadsGoToTheOtherFollower(t *testing.T) {
+	for slow := 1; slow <= 2; slow++ {
+		synctest.Test(t, func(t *testing.T) {
+			all := []*repoReader{{leads: true}, {}, {}}
+			all[slow].takes = time.Hour
+			c := NewFromStubs([]wire.CatalogClient{all[0], all[1], all[2]}, slow)
+			for range 10 {
+				_, err := c.GetRepo(t.Context(), &wire.GetRepoRequest{})
+				require.NoError(t, err)
+			}
+			require.Equal(t, []int32{0, 1, 10}, []int32{all[0].reads.Load(), all[slow].reads.Load(), all[3-slow].reads.Load()})
+		})
+	}
+}
