@@ -11,6 +11,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A failing part kept a removed person, or cost other organisations](failing-parts-cost-other-organisations.md)
 - [The rules on evidence had gaps](the-rules-on-evidence-had-gaps.md)
 - [A hook brought back a purged ref that it didn't push](a-hook-brought-back-a-purged-ref.md)
+- [A burst of pushes took all the room](a-burst-took-all-the-room.md)
 - [A commit that `--repo` pushed outlasted its purge, and a cleaned tag went back](a-named-commit-outlasted-its-purge.md)
 - [An origin that closed later passed as closed from the start](a-closed-origin-passed-as-closed-from-the-start.md)
 - [A silent web server closed a clone, published a hidden branch, and kept a purged secret](a-silent-web-server-decided-for-a-clone.md)

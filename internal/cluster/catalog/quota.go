@@ -32,6 +32,8 @@ const (
 	// spaceCheck is how often the room is worked out. A push may be in no report and no backlog for periodsUnreported of those.
 	spaceCheck        = time.Second
 	periodsUnreported = 4
+	// firstSpaceCheck is the pause while no disk has reported to a new leader, which takes every push meanwhile.
+	firstSpaceCheck = spaceCheck / 10
 )
 
 var (
@@ -50,7 +52,8 @@ var (
 type quotas struct {
 	mu sync.Mutex
 	// space is nil until the first check.
-	space *leader.Space
+	space     *leader.Space
+	checkedAt time.Time
 	// periods are the last few, newest first.
 	periods [periodsUnreported]period
 	// forTokens is the room as a token that can only push may know it.
@@ -86,6 +89,13 @@ type measures struct {
 	unpromised, held float64
 }
 
+// isDue reports whether the room should be worked out again.
+func (q *quotas) isDue(now time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.space == nil || math.IsInf(q.space.Room, 1) || now.Sub(q.checkedAt) >= spaceCheck
+}
+
 // observe begins a new period.
 func (q *quotas) observe(now time.Time, space leader.Space, asked backlog) {
 	q.mu.Lock()
@@ -95,7 +105,7 @@ func (q *quotas) observe(now time.Time, space leader.Space, asked backlog) {
 			q.periods[i].backlog = asked
 		}
 	}
-	q.space = &space
+	q.space, q.checkedAt = &space, now
 	copy(q.periods[1:], q.periods[:])
 	q.periods[0] = period{room: space.Room, backlog: asked, byOwner: map[string]float64{}}
 	q.forTokens.follow(q.measures(0), space.Holdings)
@@ -157,8 +167,10 @@ func (q *quotas) take(need float64, owner string, m measures) *wire.Refusal {
 	for _, p := range q.periods {
 		coming, small, own = coming+p.bytes, small+p.small, own+p.byOwner[owner]
 	}
+	// No report shows yet whose the coming bytes are, so they count as each pusher's own. The earlier ones may add as much again to the reserve for merges.
+	left := m.unpromised - coming - (coming - need)
 	switch {
-	case m.held+coming+m.promised() <= quotaPerRoom*(m.unpromised-coming): // No report shows yet whose the coming bytes are, so they count as each pusher's own.
+	case m.held+coming+m.promised() <= quotaPerRoom*left:
 	case m.held <= m.room && own <= m.room/smallOwnersPart && small <= m.room/quotaPerRoom:
 		// What is coming is overstated, and counted again once it is staged. That must not stop small owners beside a large one.
 		now.small += need
@@ -218,7 +230,10 @@ func errNoRoom(owner string, othersHaveRoom bool) *wire.Refusal {
 }
 
 func (r *replica) watchSpace() {
-	r.every(spaceCheck, "room", func(context.Context) error {
+	r.every(firstSpaceCheck, "room", func(context.Context) error {
+		if !r.quotas.isDue(time.Now()) {
+			return nil
+		}
 		var asked backlog
 		if err := r.follower.Read(func(v *state.View) error {
 			asked = backlog{pushBytes: v.PendingBytes(), refiled: v.Meta().RefiledFiles, epoch: v.Meta().Epoch}

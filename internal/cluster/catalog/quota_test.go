@@ -194,3 +194,14 @@ func TestRefusalsTellAPushTokenNothingOfAFileAsLargeAsTheRoom(t *testing.T) {
 	d.room -= 2 << 20
 	require.Equal(t, before, d.largestPush(), "the token sees what its guess took")
 }
+
+// Random letters take about their price, and as much again of the reserve for their merge.
+func TestABurstBetweenTwoReportsLeavesRoomThoughItAddsToTheReserve(t *testing.T) {
+	const free, size = 48 << 20, 1 << 20
+	d, taken := newFillingDisks(free), 0
+	for d.push(1, size) == nil {
+		taken++
+	}
+	require.Greater(t, taken, 4)
+	require.LessOrEqual(t, 2*room.PerByte*size*taken, free)
+}
