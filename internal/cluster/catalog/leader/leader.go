@@ -68,6 +68,8 @@ type Leader struct {
 	splitObstacle wire.SplitObstacle
 	// begunTrade is nil once it has been taken.
 	begunTrade *Trade
+	// tradesPaidUntil is when the budget of trades will be full again.
+	tradesPaidUntil time.Time
 }
 
 // mark records how far the log had come by some time, on this process's

@@ -26,8 +26,8 @@ const (
 	// A machine must have been slow or quick for leastSpell, and for as long as it takes to copy its replicas at spellBytesPerSecond.
 	// That is a tenth of a copy's rate, so no process spends much of its time on trades, however often speeds change.
 	leastSpell, spellBytesPerSecond = 20 * time.Second, 8 << 20
-	// One trade for every processesPerTrade may be under way, and each copies one replica at a time.
-	processesPerTrade = 20
+	// One trade for every processesPerTrade may be under way, and each copies one replica at a time. After the first so many, as many begin in each tradeWindow.
+	processesPerTrade, tradeWindow = 20, 5 * time.Minute
 	// All trades rest while over one in processesPerAbsence is out of use, as when a zone is lost.
 	processesPerAbsence = 10
 )
@@ -166,13 +166,18 @@ func (p *planner) trade(t trades) {
 			p.move(r.shard, r.from, r.to)
 		}
 	}
-	if len(t.processes)/2 < max(1, processes/processesPerTrade) {
-		p.beginTrade(t.processes)
+	most := max(1, processes/processesPerTrade)
+	owed := max(0, p.survey.tradesPaidUntil.Sub(p.survey.now)) + tradeWindow/time.Duration(most)
+	if len(t.processes)/2 >= most || owed > tradeWindow {
+		return
+	}
+	if begun := p.beginTrade(t.processes); begun != nil {
+		p.survey.begunTrade, p.survey.tradesPaidUntil = begun, p.survey.now.Add(owed)
 	}
 }
 
-// beginTrade looks for one that helps the slowest shard. Of its processes, it prefers the one that has most such shards.
-func (p *planner) beginTrade(trading map[*node]bool) {
+// beginTrade looks for one that helps the slowest shard, and may return nil. Of its processes, it prefers the one that has most such shards.
+func (p *planner) beginTrade(trading map[*node]bool) *Trade {
 	type need struct{ worst, sum float64 }
 	needs, worstShard := map[*node]need{}, map[*node]uint32{}
 	for shard, set := range p.sets.All() {
@@ -188,7 +193,7 @@ func (p *planner) beginTrade(trading map[*node]bool) {
 		}
 	}
 	if len(needs) == 0 {
-		return
+		return nil
 	}
 	able := slices.DeleteFunc(slices.Clone(p.hosts), func(n *node) bool { return trading[n] || !p.mayTrade(n) })
 	slow := slices.DeleteFunc(slices.Clone(able), func(n *node) bool { return needs[n].worst == 0 })
@@ -200,10 +205,10 @@ func (p *planner) beginTrade(trading map[*node]bool) {
 		if i := slices.IndexFunc(partners, func(partner *node) bool { return p.suitEachOther(n, partner) }); i >= 0 {
 			p.promise(n, partners[i])
 			p.promise(partners[i], n)
-			p.survey.begunTrade = &Trade{worstShard[n], n.name, partners[i].name, needs[n].worst, len(n.held) + len(partners[i].held)}
-			return
+			return &Trade{worstShard[n], n.name, partners[i].name, needs[n].worst, len(n.held) + len(partners[i].held)}
 		}
 	}
+	return nil
 }
 
 func (p *planner) mayTrade(n *node) bool {

@@ -120,7 +120,10 @@ func TestTradesGiveEveryShardAQuickReplica(t *testing.T) {
 		}
 		slow := m.slowShards()
 		require.Positive(t, slow)
-		for range 3 * leastSpell / planEvery {
+		for round := range 3 * leastSpell / planEvery {
+			if round == 2*leastSpell/planEvery {
+				m.now = m.now.Add(tradeWindow)
+			}
 			built := m.built
 			m.round()
 			require.LessOrEqual(t, m.built-built, len(m.layout.Nodes)/processesPerTrade)
@@ -129,6 +132,19 @@ func TestTradesGiveEveryShardAQuickReplica(t *testing.T) {
 		require.Equal(t, before, m.shape(), "%+v", c)
 		require.LessOrEqual(t, m.built, 5*slow, "%+v", c)
 	}
+}
+
+func TestTradesAreFewHoweverOftenSpeedsChange(t *testing.T) {
+	m, trades := newMarket(t, 84, 1, 14), 0
+	for range tradeWindow / (2 * leastSpell) {
+		clear(m.slowness)
+		m.slowOnePair()
+		m.pass(2 * leastSpell)
+		if m.leader.TakeTrade() != nil {
+			trades++
+		}
+	}
+	require.Equal(t, 3, trades, "two at once, and one more in half of the window")
 }
 
 func TestNothingIsTradedWithoutNeed(t *testing.T) {
