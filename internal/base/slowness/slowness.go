@@ -49,7 +49,8 @@ func (g *Gauge) Read(sample func() Sample) time.Duration {
 	return g.figure
 }
 
-// figureOf takes the processor's speed from the median sample, since the process's other work interrupts some.
+// figureOf leaves out the slowest quarter of the samples, since the process's other work interrupts some. It takes the mean of the
+// rest: a core has one speed alone and another beside a busy sibling thread, and a median would jump between them.
 // A host mostly keeps a machine waiting as it wakes, which no sample's own time would show.
 func figureOf(samples []Sample) time.Duration {
 	first, last := samples[0], samples[len(samples)-1]
@@ -62,7 +63,12 @@ func figureOf(samples []Sample) time.Duration {
 		works[i] = s.Work
 	}
 	slices.Sort(works)
-	return time.Duration(float64(works[len(works)/2]) * float64(busy+stolenWeight*stolen) / float64(busy))
+	works = works[:len(works)-len(works)/4]
+	var sum time.Duration
+	for _, work := range works {
+		sum += work
+	}
+	return time.Duration(float64(sum) / float64(len(works)) * float64(busy+stolenWeight*stolen) / float64(busy))
 }
 
 // OfThisMachine takes under a millisecond. Without Linux's counters its sample is empty.
