@@ -144,6 +144,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [simulated-machines](simulated-machines.md) | How one machine shows the tail, the overload and the lost zone of the full width |
 | [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, and why owners stay |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
+| [one-state-of-the-load](one-state-of-the-load.md) | How every limit came to follow one state, refusals at once, a hundred gateways, and what the bound on an import costs |
 | [one-overload-controller](one-overload-controller.md) | How one limit on searches in flight replaced the throttles and the ramp, and what each old controller was worth |
 | [the-deep-cluster](the-deep-cluster.md) | How a few full shards stand for a part of 2,000, why their import was dear, and how three runs measured up |
 | [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |

@@ -35,3 +35,4 @@ The import seemed a fifth slower, and a search's median a tenth higher. We suspe
 **Searches and pushes show no cost here.** The newer commit waited longer for the host in the first set, which may be where its tenth came from.
 
 **The import's median is still a fifth lower,** though the ranges now overlap. It lasts only three seconds, so a longer one must settle that, and its cause.
+[Longer ones showed no such loss](one-state-of-the-load.md#what-the-bound-on-an-import-costs) on even machines.

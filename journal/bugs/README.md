@@ -102,6 +102,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A topic of one repository was refused as too broad](a-rare-topic-was-too-broad.md)
 - [After a huge force-push, a reader's every search gave nothing](force-push-stopped-its-readers-searches.md)
 - [After a second without reports, the status showed no shard and no content](status-showed-no-shard-after-a-stall.md)
+- [With many gateways, an overload made most searches late](many-gateways-missed-an-overload.md)
+- [An import of large pushes left a slower twin behind](large-pushes-left-a-slower-twin-behind.md)
+- [Adding replicas kept every machine busy at once](adding-replicas-kept-every-machine-busy.md)
+- [Garbage outgrew a limit on memory](garbage-outgrew-a-limit-on-memory.md)
 - [An import passed the bound on the backlog, and held up every other owner](import-passed-the-bound-on-the-backlog.md)
 - [Failing mirrors slowed every search, and the log](failing-mirrors-slowed-every-search.md)
 - [Histories that awaited their pushes stopped every search of history](unpushed-histories-stopped-history-searches.md)

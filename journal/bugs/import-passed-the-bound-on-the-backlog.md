@@ -20,4 +20,4 @@ A floor in bytes for all pushes wasn't built: a person's push would wait behind 
 **Test.** `TestOnlyLittlePushesGoOnWhileTheBacklogIsFull`, `TestBulkHasABoundedBacklogOnVerySlowShards` and `TestAUsualPushDoesNotWaitBehindAnImportsBacklog`.
 
 **Cost.** It may be why [a short import on 32 cores became a fifth slower](../cost-of-the-fixes-since-b65a846a.md). On four busy cores, two runs each gave 6,300 and 5,700 files a second with the bound, and 6,100 and 4,200 without. The first in line asked for the rate only every 250 ms, in which many cores would run out of work. It now asks every 25 ms, and that wasn't timed.
-While a sole replica is stuck for long, the pushes that wait for it come to hold back all bulk. A bundle with pushes of both lanes is decoded twice. Pushes of over 2 MiB still have only their bound of 1 GiB, which a much slower twin may not keep up with.
+While a sole replica is stuck for long, the pushes that wait for it come to hold back all bulk. A bundle with pushes of both lanes is decoded twice. Pushes of over 2 MiB have only their bound of 1 GiB, so [a twin gets time for those](large-pushes-left-a-slower-twin-behind.md). [Longer imports](../one-state-of-the-load.md#what-the-bound-on-an-import-costs) have been timed since.

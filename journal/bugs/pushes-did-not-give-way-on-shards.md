@@ -17,7 +17,7 @@ A trace showed the ceiling rising past 3,000 while a crowd of searches waited, a
 
 Pushes now also give way to a crowd that waits (`TestPushesGiveWayToACrowdThatWaitsThoughNoCoreIsReportedFull`). Five runs then had 408, 24, 3, 0 and 0, which is too few to show a gain. Pushes that have begun can't be called back, so a flood can still get searches refused for a second.
 
-## Still open: the least rate
+## The least rate
 
 Three promises meet on a core that searches have nearly filled. Pushes go on at 25 a second, they wait before searches do, and an overloaded gateway refuses its excess quickly.
 Let searches take a share s of the core, and 25 pushes a share p. If s + p is over 1, the backlog grows by the difference each second, whatever the order of the work. So some search is refused, or all run out of time. No scheduler has both the least rate and no refusal.
@@ -27,4 +27,7 @@ Let searches take a share s of the core, and 25 pushes a share p. If s + p is ov
 | A least rate of 8 | Built, and it passed `TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull`. It breaks the promised 25, and only moves the limit from s + p to s + p/3. Undone |
 | Begin a second's 25 pushes in one burst | Not built. It could pass that test, whose core forgets work after 100 ms, and would save a real core nothing |
 
-What can hold is the order: no search is shed until pushes are at their least. `TestNoSearchIsRefusedForPushesOnCoresThatWereNearlyFull` asks for more, and is marked as a known bug. [A least rate of 9](../one-overload-controller.md) was tried too, and undone.
+[A least rate of 9](../one-overload-controller.md) was tried too, and undone.
+
+**The fix lets the least rate give way, but only where that helps.** A flood of pushes that is at its least rate falls to a fifth of it, while searches are overloaded by under a tenth. Beyond that no fall could spare them, so the 25 return, and a flood of searches can't stop pushes. Pushes that stay under their least rate never queue, and are never slowed so.
+In `TestNoSearchIsRefusedForPushesOnCoresThatWereNearlyFull`, 801 of 14,447 searches were refused, and now none. The cost is 11 pushes a second there, where there were 26.

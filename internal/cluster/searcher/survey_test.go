@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -19,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -38,6 +41,7 @@ type scattered struct {
 	// slowness is how many times its count the work takes, and uncharged is each scan's work on files that the caller can't read.
 	slowness, uncharged time.Duration
 	spent               time.Duration
+	asked               roaring.Bitmap
 }
 
 func newScattered(shards uint32) *scattered {
@@ -84,6 +88,7 @@ func (s *scattered) Search(ctx context.Context, req *wire.SearchRequest, _ fanou
 		found.Scans = append(found.Scans, scan)
 		found.Work.Add(scan.Work)
 	}
+	s.asked.AddMany(req.Shards)
 	s.spent += cost.Charged(found.Work)
 	wait.Sleep(ctx, budget*s.slowness)
 	return found, fanout.Verdict{}
@@ -205,4 +210,20 @@ func TestWorkOnUnreadableFilesChangesNoRefusal(t *testing.T) {
 			require.True(t, api.HasCode(err, api.CodeTooBroad), "on %d shards, beside %v: %v", shards, uncharged, err)
 		}
 	}
+}
+
+// Of many such pages, one has all its hits on shards that the survey leaves out.
+func TestNoPageIsRefusedWhoseHitsTheSurveyMisses(t *testing.T) {
+	knownbug.Expect(t, "a refusal rests on a sample of the shards", "an affordable page was refused")
+	const limit = 50
+	world := newScattered(2000)
+	_, _, err := world.ask(t, weakRegex, limit)
+	require.True(t, api.HasCode(err, api.CodeTooBroad), "%v", err)
+	random := rand.New(rand.NewPCG(1, 2))
+	for len(world.hits) <= limit {
+		world.place(random, 1, 0.2)
+		maps.DeleteFunc(world.hits, func(shard uint32, _ [][]byte) bool { return world.asked.Contains(shard) })
+	}
+	_, _, err = world.ask(t, weakRegex, limit)
+	require.NoError(t, err, "an affordable page was refused")
 }
