@@ -19,6 +19,8 @@ var errKeepsNoEvidence = errors.New("the cluster can't record what vouches for a
 // evidenceFor returns what vouches for a commit of the source's. isGuess is whyGuess's verdict. repo may be nil.
 func (s *Source) evidenceFor(ctx context.Context, repo *api.Repo, commit string, isGuess bool) api.Evidence {
 	switch {
+	case s.TakeOver && isGuess:
+		return api.EvidenceNone
 	case s.TakeOver && s.hasOriginToAsk(ctx, repo) && !s.isOwnWork(ctx, commit):
 		return api.EvidenceUnchecked
 	case s.TakeOver:

@@ -152,3 +152,27 @@ func TestAHookBringsBackNoPurgedRefThatItDoesNotPush(t *testing.T) {
 	require.Equal(t, files{"a": "2"}, s.Readable("o/r"))
 	require.Nil(t, s.Readable("o/r:refs/heads/rel"))
 }
+
+func TestAPushByNameGivesReadersNoRefThatItsCloneHasOnlyFetched(t *testing.T) {
+	for name, isPrivate := range map[string]bool{"with readers": false, "before it had any": true} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			if isPrivate {
+				s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+			}
+			options := gitpush.Options{Refs: gitpush.Selecting(t, "rel", "")}
+			repo.Git("branch", "rel")
+			_, err := tryPush(t, s, "o/r", repo.Path, options)
+			require.NoError(t, err)
+
+			runScript(upstream, "git switch -c rel; c key; git switch main")
+			runScript(repo, "git branch -D rel; git fetch")
+			_, err = tryPush(t, s, "o/r", repo.Path, options)
+			require.Equal(t, isPrivate, err == nil, err)
+			require.Equal(t, isPrivate, s.Files("o/r:refs/heads/rel")["key"] != "")
+			s.Share("o/r")
+			pushByPath(t, s, repo)
+			require.NotContains(t, s.Readable("o/r:refs/heads/rel"), "key")
+		})
+	}
+}

@@ -60,7 +60,7 @@ type LeftOutRef struct {
 const (
 	whyUnseen   = "this clone may never have had them, so they stay as they are"
 	whyUnlisted = "others can read it, and its origin lacks their commits; readers get them after 'git push'"
-	whyOutdated = "this clone lacks them, and its remote has moved them or can't be asked; fetch them, or remove them with 'spur repo delete'"
+	whyOutdated = "this clone lacks them, and its remote has moved them or can't be asked; check them out, or remove them with 'spur repo delete'"
 )
 
 var (

@@ -211,8 +211,10 @@ func (r RefPush) findMerged(ctx context.Context, updates []RefUpdate) []string {
 func (r RefPush) isGuess(ctx context.Context, update RefUpdate) bool {
 	clone, isFolder := r.Source.folderClone()
 	switch {
-	case !isFolder, r.Source.TakeOver, r.Source.inquiry != nil:
+	case !isFolder, r.Source.inquiry != nil:
 		return false
+	case r.Source.TakeOver:
+		return commitAt(ctx, clone, update.Name) != update.Commit && r.Source.hasOriginToAsk(ctx, r.repo()) // It has only been fetched.
 	case r.Source.NeedsOrigin(ctx, r.repo()), r.whyOtherClone(ctx) != "":
 		return true
 	case r.Source.ownsAllRefs(), slices.Contains(r.merged, update.Commit):

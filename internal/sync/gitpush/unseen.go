@@ -23,9 +23,11 @@ func (s *Source) ListRefs(ctx context.Context, repo *api.Repo, facts *RefFacts) 
 	facts.AtSource = local
 	unseen, listed := s.unseen(ctx, repo, *facts)
 	// A ref that only the remote has any more moves with the remote, as far as the clone has fetched.
+	// The user may never have seen that commit, so a push by name gives it to no reader.
 	clone, _ := s.folderClone()
+	mayMove := !s.TakeOver || !IsShared(repo) || s.isTrusted(repo)
 	for _, name := range slices.Sorted(maps.Keys(unseen)) {
-		if unseen[name] && clone.Holds(ctx, listed[name]) {
+		if mayMove && unseen[name] && clone.Holds(ctx, listed[name]) {
 			facts.AtSource = append(slices.Clip(facts.AtSource), git.Ref{Name: name, Commit: listed[name]})
 			delete(unseen, name)
 		}
