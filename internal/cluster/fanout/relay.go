@@ -106,8 +106,14 @@ func (r *relay[A]) mayBeTheDelay(o *owner, hadServed int64) bool {
 	if o.leastDelay.at(now) >= leastLatePart {
 		return true
 	}
-	if now-time.Duration(o.ranAt.Load()) < leastLatePart {
-		return !r.isAtWork(o, hadServed)
+	ranAt := time.Duration(o.ranAt.Load())
+	hasJustRun := now-ranAt < leastLatePart
+	// An old part is reviewed so seldom that the ping of its last review is no longer recent.
+	if (hasJustRun || ranAt > r.began) && !r.isAtWork(o, hadServed) {
+		return true
+	}
+	if hasJustRun {
+		return false
 	}
 	o.ping()
 	pingedAt := o.pingedAt.Load()
