@@ -39,6 +39,23 @@ With the rules in one place, we listed each way to `missing`. We have no logs of
 
 **A wrong turn.** At first a last resort was waited for until half of the request's time had passed. A gateway that returns from a cut then waited 450 ms for its own zone's replicas, which are far behind, though a detour led to their twins. It now asks the twin after 200 ms, unless that is down.
 
+## Results
+
+These simulated machines are so slow that the survivors can't carry the load, and fall behind the log. They are three runs of each build in turn, on 32 cores, and the later build has only this page's changes.
+
+    spur-lab width machines bin/spur --gateways 6 --processes 384 --shards 768 --repos 300 --mean-files 5 --per-machine 2 \
+      --slowness 3 --searches 400 --pushes 100 --duration 12s --scenes zone
+
+| | Before | After |
+|---|---|---|
+| Answers that lacked shards | 5, 57, 75 | **None** |
+| Given up as the zone goes, % | 35, 47, 45 | **62, 51, 50** |
+| While it is lost | 41, 54, 63 | 49, 61, 47 |
+| As it returns | 65, 71, 79 | 53, 50, 66 |
+| Afterwards | 9, 40, 10 | 5, 6, 5 |
+
+Nearly all that were given up got 429. More did in the first seconds, in each run, and we didn't trace why. The changes weren't timed apart.
+
 ## Cost
 
 One round over 504 of 1,008 processes that answer at once, on one core of a busy machine. These are four runs of each in turn, of 3,000 rounds, just before and after the state machine.
