@@ -47,20 +47,17 @@ func (t *Turn) endBrief() {
 	}
 }
 
-// letBriefRequestsPass gives way to those that have arrived, unless there is a core for them.
+// letBriefRequestsPass waits for those that have begun, unless there is a core to spare.
 func (t *Turn) letBriefRequestsPass() {
-	if t.isBrief() || t.given >= mostGiven || !t.s.hasFullCores() {
+	if t.isBrief() || t.given >= mostGiven {
 		return
 	}
-	began := time.Now()
-	t.s.stepAside()
-	if ended := t.s.nextBriefEnd(); ended != nil {
-		t.awaitBriefRequests(ended, time.After(mostGiven-t.given))
+	ended := t.s.nextBriefEnd()
+	if ended == nil {
+		return
 	}
-	t.given += time.Since(began)
-}
-
-func (t *Turn) awaitBriefRequests(ended <-chan struct{}, expired <-chan time.Time) {
+	began, expired := time.Now(), time.After(mostGiven-t.given)
+	defer func() { t.given += time.Since(began) }()
 	for ; ended != nil; ended = t.s.nextBriefEnd() {
 		select {
 		case <-ended:
@@ -68,12 +65,6 @@ func (t *Turn) awaitBriefRequests(ended <-chan struct{}, expired <-chan time.Tim
 			return
 		}
 	}
-}
-
-func (s *Scheduler) hasFullCores() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.highPriority >= s.cores
 }
 
 // nextBriefEnd returns nil unless brief requests have all of the cores.
