@@ -125,7 +125,10 @@ func (sc *Scratch) noteView(fd *finder) {
 func (fd *finder) askElsewhere(slot uint32, own *seenList) {
 	// A segment that is farSmaller has often run out of blocks by then.
 	const farSmaller = 4
-	if own.isAskedElsewhere || own.isCopied || fd.stored.ofLines || !fd.reader.readsListsAhead() || fd.reader.meter.Slow < someWaits {
+	if own.isAskedElsewhere || own.isCopied || fd.stored.ofLines || fd.scratch.hasFewDocs {
+		return
+	}
+	if !fd.reader.readsListsAhead() || fd.reader.meter.Slow < someWaits {
 		return
 	}
 	if _, isCached := fd.stored.file.Peek(int64(own.at)); isCached {

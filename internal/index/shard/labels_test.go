@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -214,4 +215,19 @@ func TestLabelsFollowTheEpochAndTheCaller(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASmallScopeOfALargeShardReadsNoListOfASegmentWithoutItsFiles(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	w.push(1, numbered(900, "alpha"))
+	w.settle(w.shards[0])
+	w.push(2, numbered(40, "beta"))
+	w.check(all(w.now("beta repo:o/2")), scan.Run{MemoryPerShard: 1})
+	readsWith := func(memory int64) uint64 {
+		run := scan.Run{MemoryPerShard: memory, Disk: new(disk.Meter)}
+		require.Empty(t, w.search(all(w.now("alpha repo:o/2")), run).Hits)
+		return run.Disk.Hits + run.Disk.Reads
+	}
+	require.Less(t, readsWith(1), readsWith(1<<30))
 }
