@@ -266,6 +266,7 @@ Each tells of one run or review.
 | [the-peak-since-b65a846a](the-peak-since-b65a846a.md) | Where a wide and a deep search spend their time on real machines, before and after this release's work on speed |
 | [the-slowest-part](the-slowest-part.md) | Traces of every call on real machines: slow pairs of twins, fifteen settings alone, and two regressions on one machine |
 | [cheaper-calls](cheaper-calls.md) | The floor of a call and its gap, a cut-off while the cores are full, what sets the stand-ins' tail, and what stands in the way of the wide targets |
+| [cold-calls](cold-calls.md) | Why a process takes twice its engine's time, what its slowest calls do, and why upkeep fills the cache |
 | [earlier-wide-runs](earlier-wide-runs.md) | Stand-ins, simulated machines, half the width and 5d20ddae: figures of earlier commits |
 | [floods-and-worst-inputs](floods-and-worst-inputs.md) | How floods, slow clients and the worst inputs are tried on real processes, and what they showed |
 | [limits-on-real-processes](limits-on-real-processes.md) | What each path took at its limit, and what came of the testers' leads |

@@ -57,7 +57,7 @@ Before is c81d0b10 and after is a20a1478, which also has the cheaper planning an
 | Its own callers, with three hits, no cut-off and a fifth of the warm-up | Before | 4.67 | 9.7 | 3.4 | 284, and five timed out |
 | | After | 1.95, 1.85 | 9.6, 9.5 | 2.6, 2.5 | 24, 21 |
 
-At 800 calls a second a call took 0.81 ms, with a p99 of 23. So a search of 2,000 such shards takes 1.6 to 2.5 core-seconds, where the goal is 0.6. The process takes about twice the engine's time for the same work, evenly over its profile, and we didn't find out why.
+At 800 calls a second a call took 0.81 ms, with a p99 of 23. So a search of 2,000 such shards takes 1.6 to 2.5 core-seconds, where the goal is 0.6. The process takes about twice the engine's time for the same work, evenly over its profile, and we didn't find out why. [It is the processor's caches.](cold-calls.md#why-a-process-takes-twice-its-engines-time)
 In both builds, the lab took 3 to 5 of 4,500 searches for too broad, supposing all shards to be like this one. One was `/loadOrStore|load_or_store|LOAD_OR_STORE/`.
 
 ### Scopes
