@@ -36,6 +36,22 @@ These are the model's scenes of ten seconds. The counts fall by about 2% because
 
 We first gave the shedding of waiters a longer line than arrivals had. The few who then stood in a short line were passed by every lighter caller, and were refused only after 267 ms.
 
+## On simulated machines
+
+    spur-lab width machines bin/spur --repos 600 --mean-files 10 --duration 9s --scenes peak,ramp --ramp 700,1240,2100
+
+These are three runs of each in turn, on 32 cores. The host was noisy in all but the last pair, so they show no loss, and prove no gain.
+
+| | c419bf46 | 9feb5bcf |
+|---|---|---|
+| The peak: p99, ms | 274, 312, 238 | 326, 252, 222 |
+| 700 a second: given up | 17%, none, none | 1.2%, none, none |
+| 1,240: good answers a second | 435, 698, 876 | 508, 852, 858 |
+| 2,100 | 628, 488, 736 | 654, 720, 865 |
+| The p99 of those given up there, ms | 964, 1,028, 1,056 | 513, 969, 978 |
+
+So the slowest 1% of those given up still take about a second. We didn't trace them. This design adds no capacity: when real machines gave up 15% of 2,000 searches a second, the median one was 60% busy but the fullest 92%, and a wide search needs that one too.
+
 ## Many gateways
 
 The suspicion was right, and there was a worse fault: [a queue passed for a slow network](bugs/many-gateways-missed-an-overload.md). Cells are good answers, and then late ones.

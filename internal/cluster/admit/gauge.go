@@ -200,7 +200,7 @@ func (g *gauge) learnDistance(s sample) time.Duration {
 	isCalm := float64(s.InFlight)+g.sparePlaces() <= g.at(s.at).places/2
 	isAlone := s.InFlight <= fewInFlight && s.InFlight*g.gateways <= fewInCluster
 	last := g.lastDelay[s.IsWide]
-	hasLeapt := isCalm && last < longDelay && s.delay-last >= longDelay
+	hasLeapt := isCalm && s.delay-last >= longDelay && (last < longDelay || !g.isOneOfMany())
 	if (hasLeapt || isAlone) && !coresAreFull || s.delay < g.distance {
 		g.distance = s.delay
 	}
