@@ -35,3 +35,12 @@ One of them lost 30 to 70% of its core to other tenants, and others were merging
 
 [The last deep run](the-deep-cluster.md#the-third-run) projected a p99 of 409 ms over 2,000 full shards, and 3.2 core-seconds a search. What are those now, beside 8b12b132 on the same replicas and the same searches?
 One machine's page cache hides the disk, and it has no room for twelve pairs of full replicas. The cluster and the load are that run's.
+
+## The third visit: the full width
+
+Since the first visit, searches begin at followers, late parts are raced only if their owner may be the cause, brief calls pass long ones, slow twins trade their shards, and liveness and overload each have one judge.
+None of that has run at the full width, and only hundreds of machines have the slow pairs and the zones that it is for. The cluster is that of [the last wide runs](a-thousand-machines.md).
+
+1. What are the peak's p99 over ten minutes, and the floor's, with the checker running?
+2. What does 8b12b132 give on the same machines just before?
+3. Does a zone's loss or return still cost shards or searches?
