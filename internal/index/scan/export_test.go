@@ -12,7 +12,7 @@ func SearchSlowDisk(ctx context.Context, shard Replica, req *wire.SearchRequest,
 	resp = new(wire.SearchResponse)
 	_, err = serve(ctx, []Replica{shard}, req.View, run, func(j *job) error {
 		s := j.newSearch(req, resp)
-		j.request.run.Disk.Slow = slowReads
+		j.request.run.Disk.Slow = manySlowReads
 		s.scan.each(j.request.shards, func(e entry) bool {
 			readAhead = readAhead || e.isReadAhead
 			return s.visit(e)

@@ -16,6 +16,8 @@ import (
 const (
 	// slowReads tells a disk from a thread that was merely descheduled.
 	slowReads = 2
+	// A short segment that fits the cache is soon all there, so a scan bounds its candidates early only after manySlowReads.
+	manySlowReads = 32
 	// A wide search wants so few files of a shard that it reads no more than plainlyRead, unless some fail to match.
 	plainlyRead = 2
 	// Verifying half of usualAhead candidates takes as long as a read of an SSD. What is still ahead when a scan stops was read in vain, so
@@ -73,7 +75,7 @@ func (l *lookahead) lead() int {
 // It takes them out of their streams and bounds them, as the scan would when it came to them, so it asks for none that locations rule out.
 func (s *scan) readAhead(class rank.Class) {
 	lead := s.ahead.lead()
-	if lead <= 0 || 2*s.ahead.pending > lead || !readsAhead(s.request.run.Disk) {
+	if lead <= 0 || 2*s.ahead.pending > lead || !s.waitsForText() {
 		return
 	}
 	held, asked := s.space.held[:0], 0
@@ -100,22 +102,33 @@ func (s *scan) readAhead(class rank.Class) {
 	s.space.held, s.ahead.pending = held, asked
 }
 
+// waitsForText goes by the file that has just been read.
+func (s *scan) waitsForText() bool {
+	reads, in := s.request.run.Disk, s.file.cursors
+	return readsAhead(reads) && (reads.Slow >= manySlowReads || in != nil && in.segment.MayStayOnDisk())
+}
+
 // isNextIn reports whether the scan would go on with a candidate of a class, and need no new pass for that.
 func (s *scan) isNextIn(class rank.Class) bool {
-	return len(s.queue) > 0 && s.queue[0].expand == nil && s.queue[0].key.rank.class() == class && s.meter.Spend(meter.CostOfSeek)
+	return len(s.queue) > 0 && s.queue[0].expand == nil && s.queue[0].key.rank.class() == class && s.meter.Err() == nil
 }
 
 // boundFirst moves on the stream that is first in the queue, and queues its candidate with its bounds.
+// It spends what the scan would have, so a candidate that stays at its key is paid for when the scan gets there.
 func (s *scan) boundFirst() {
 	e := s.queue[0]
-	isNew := e.stream.candidate && s.placed[e.key.id] <= e.key.rank
-	if isNew {
-		s.turnTo(e)
-		s.preloadLocations(e.shard, e.stream)
+	if !e.stream.candidate || s.placed[e.key.id] > e.key.rank {
+		s.advanceFirst()
+		s.meter.Spend(meter.CostOfSeek)
+		return
 	}
+	s.turnTo(e)
+	s.preloadLocations(e.shard, e.stream)
 	s.advanceFirst()
-	if isNew {
-		s.place(s.boundsFrom(e.key.rank))
+	b, ok := s.boundsFrom(e.key.rank)
+	s.place(b, ok)
+	if !ok || b.lowest > e.key.rank {
+		s.meter.Spend(meter.CostOfSeek)
 	}
 }
 

@@ -29,6 +29,11 @@ const usualSpans = 32
 // mayMiss reports whether the segment is read through a cache that can't hold everything.
 func (st *stored) mayMiss() bool { return st.file != nil && st.file.MayMiss() }
 
+// MayStayOnDisk reports whether the segment is a file that is large, or that the cache may have no room for.
+func (s *Segment) MayStayOnDisk() bool {
+	return s.stored.file != nil && !s.IsShort() || s.stored.mayMiss()
+}
+
 // readsListsAhead reports whether that may spare the view's request a wait.
 func (rd *reader) readsListsAhead() bool {
 	return rd.stored.mayMiss() && rd.meter != nil && !rd.meter.Background
