@@ -75,6 +75,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [editions](editions.md) | How definitions change while the last release serves |
 | [index-boundaries](index-boundaries.md) | How the scan, the shard, the segment and the replica are cut into parts |
 | [calls-on-a-full-shard](calls-on-a-full-shard.md) | What made a full shard's calls dear: scopes, and masks that colleagues didn't share |
+| [waits-for-the-disk](waits-for-the-disk.md) | Why a full shard's costliest searches are so, and how they came to wait less for the disk |
 | [kept-masks](kept-masks.md) | Why masks are kept for readers of many private files |
 | [late-tiers](late-tiers.md) | How `is:fork` and `is:test` start at their own tiers |
 | [following-names](following-names.md) | How a click finds its definition with no compiler and no new index |

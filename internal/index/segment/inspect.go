@@ -31,7 +31,7 @@ type inspectedText struct {
 }
 
 const (
-	// Up to fewToInspect blocks are asked in place of a list. Twice as many took a tenth more reads.
+	// Up to fewToInspect blocks are asked in place of a list. More took more reads than they spared.
 	fewToInspect = 8
 	// mostInspected texts are kept, for a query's other lists.
 	mostInspected = 4 * fewToInspect
