@@ -193,10 +193,6 @@ type Machine struct {
 	Unreachable bool `json:"unreachable,omitzero"`
 	// Weight is what its part of the load is in proportion to.
 	Weight float64 `json:"weight"`
-	// Slowness is how many times as long as the median one its machine has lately taken for the same work, or zero if that isn't known.
-	Slowness float64 `json:"slowness,omitzero"`
-	// TradesWith names the process with which it is trading its shards, to part twins that are all slow.
-	TradesWith string `json:"trades_with,omitempty"`
 	// Version is empty if it has been down since this catalog began to lead.
 	Version string `json:"version"`
 	// Shards counts the replicas placed on it, and Serving those that are caught up.

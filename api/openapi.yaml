@@ -1679,8 +1679,6 @@ components:
         draining: {type: boolean}
         zone: {type: string}
         weight: {type: number, description: What its part of the load is in proportion to.}
-        slowness: {type: number, description: "How many times as long as the median one its machine has lately taken for the same work, if that is known."}
-        trades_with: {type: string, description: "The process with which it is trading its shards, to part twins that are all slow."}
         shards: {type: integer}
         serving: {type: integer}
     Zone:

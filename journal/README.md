@@ -266,7 +266,7 @@ Each tells of one run or review.
 | [a-thousand-machines](a-thousand-machines.md) | The full width on 459 machines of one core: the floor, each phase, and why a zone's return was slow |
 | [the-peak-since-b65a846a](the-peak-since-b65a846a.md) | Where a wide and a deep search spend their time on real machines, before and after this release's work on speed |
 | [the-slowest-part](the-slowest-part.md) | Traces of every call on real machines: slow pairs of twins, fifteen settings alone, and two regressions on one machine |
-| [slow-twins](slow-twins.md) | Why twins on slow machines trade places with quick ones, beside weights, emptied machines and a third replica |
+| [slow-twins](slow-twins.md) | Trades of shards between slow and quick machines, beside weights and a third replica, and why they were reverted |
 | [late-parts](late-parts.md) | A part is raced only if its owner may be why it is late, and a count of the slowest searches and their steps |
 | [cheaper-calls](cheaper-calls.md) | The floor of a call and its gap, a cut-off while the cores are full, what sets the stand-ins' tail, and what stands in the way of the wide targets |
 | [cold-calls](cold-calls.md) | Why a process takes twice its engine's time, what its slowest calls do, and why upkeep fills the cache |

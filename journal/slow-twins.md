@@ -1,6 +1,7 @@
 # Parting slow twins
 
-**When all of a shard's machines are slow, one of them now trades its shards with a quick machine.** In a model that takes a quarter to over a half off the round's p99, for 1 to 6% of the replicas moved once. It does nothing for a lost zone.
+**We had a slow machine trade its shards with a quick one, and reverted that.** It halved the round's p99 in a model, gained nothing that shows on simulated machines, and stalled the import on real ones. So slow pairs of twins are still there.
+It was built in 8fecd38b, c22c8531, a726e710, e3720570, cf97df0a and 9c94124d.
 
 ## The problem
 
@@ -35,7 +36,7 @@ Weights move replicas off every slow machine, though most have quick twins, and 
 
 ## On simulated machines
 
-`spur-lab width machines --per-machine 1` does have lasting slow pairs, and its stand-ins now report their machines' figures. **It couldn't resolve the gain,** since its host kept 6 to 12 of 32 cores waiting, and the waits followed that. Cells are a search's p50; p99 in ms, for three sets of machines.
+`spur-lab width machines --per-machine 1` does have lasting slow pairs, and its stand-ins now report their machines' figures. In all but one run its host kept 6 to 12 of 32 cores waiting, and the waits followed that. So only the runs side by side compare, and **they show no gain.** Cells are a search's p50; p99 in ms, for three sets of machines.
 
 | 306 machines and nine gateways at the peak, in turn | First | Second | Third |
 |---|---|---|---|
@@ -52,7 +53,21 @@ Weights move replicas off every slow machine, though most have quick twins, and 
 
 Where real cores are short, the order is that of the calls. The first set was starved, and gave up 0.4%, 2.3%, 7.1% and none.
 
-## How a trade works
+| The same at 100 a second, with gateways that lose only 4%: the third 24 s | First | Second | Third, on a calm host |
+|---|---|---|---|
+| The ring | 80; 251 | 56; 134 | 47; 133 |
+| After seven trades, which is all of their budget | 78; 223 | 54; 141 | 46; 132 |
+
+Our guess is that pairs aren't this benchmark's tail. Even its quiet machines and gateways stand still for 20 ms twice a second, which the model's don't. We didn't trace it.
+
+## On real machines
+
+On 459 machines, 19 trades began during the import, several for shards whose slowness was only 1.23 to 1.39 by then. The new replicas copied their twins, and then had to read every pending slice from the store: 13,000 for each process, at about five a second.
+So they never served. 151 of 2,016 shards had one serving replica, and 3,500 pushes stayed unpublished for over eight minutes, through restarts of the catalogs and the shards. The cluster was wiped, and measured without trades. **Their effect on searches was never measured there.**
+
+Any move during such a backlog should meet the same slow catch-up. But a trade begins unasked, and so it fed a fault.
+
+## How a trade worked
 
 | Question | Chosen | Not chosen |
 |---|---|---|
@@ -63,7 +78,7 @@ Where real cores are short, the order is that of the calls. The first set was st
 | At what pace? | One replica at a time, the slow shards first. One trade for every 20 processes at once, and as many in five minutes. None while over a tenth of the processes are out, or a restart holds moves | |
 
 Twelve real processes made two trades of eight replicas, with a build that faked their figures. One ran under traffic and took 4.5 s, and the other was finished after a restart of the whole cluster. No search was given up, and `spur verify` found no mismatch.
-**The measurement itself has not yet caused a trade on real machines.** Processes on loopback share a host, and never trade.
+Their pushes had no backlog.
 
 ## Each change alone
 
@@ -79,13 +94,18 @@ So the router is as it was.
 
 ## Wrong guesses
 
+- **We wanted trades to begin in the import,** when replicas are small and no search waits. We counted a move's cost as its copy, and not the pending pushes that it must stage. Neither the model nor the stand-ins have those.
+- **We let a machine stay slow down to 1.2,** so that one dip wouldn't restart its spell. Over a figure of half a minute, that let one burst pass for a lasting fault.
 - **We expected a better choice of replica to pay once the pairs were gone.** A lone slow machine's calls are already hedged in time.
 - **We expected a third replica to end the tail.** It shortens the median and saves 40% of the calls, but a slow replica leaves its turns only to the next, and each machine holds half as much again.
 - **We took the median of the sort's times.** One core takes about 240 or 370 µs, evidently as its sibling thread is idle or busy, and the median jumped between them. It is now a trimmed mean.
 - On a disk with room for one more replica, balancing took a trade's pause for uneven load, and moved six more. A trade's places are now reserved while either process can take one.
 
-## What stands in the way
+## What a next try needs
 
-1. **Without a zone, a slow machine has no twin,** wherever it is. Only emptying it or a third replica helps, and the model's last column shows by how much.
-2. **A slow spell of under a minute is over before a trade begins.** With full shards a process must be slow for about an hour.
-3. A trade copies from the slow machines, and a new uploader sends its whole shard to the store. Neither cost was measured on slow machines.
+1. **No trade while much is pending,** and a way to call off one whose replica doesn't catch up.
+2. **A copy that brings its twin's staged pushes.** That would help every move and rebuild.
+3. **Evidence that pairs last.** The slow spells on those 99 machines were hardly longer than a trade takes to begin. With full shards, a process would have to be slow for an hour.
+4. A benchmark whose tail is pairs, and which charges for copies. A trade copies from the slow machines, and a new uploader sends its whole shard to the store.
+
+No trade helps without a zone, when a slow machine has no twin. A third replica does, and was the only option that gained on simulated machines: 26 to 35% of the median, for half as much disk and indexing again.

@@ -90,9 +90,6 @@ func printProcesses(table *table, processes []api.Machine, all bool) {
 		if m.Draining {
 			state += ", draining"
 		}
-		if m.TradesWith != "" {
-			state += ", trading shards with " + m.TradesWith
-		}
 		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards), m.Address, cmp.Or(m.Version, "-"), cmp.Or(m.Zone, "-"), fmt.Sprint(m.Weight))
 	}
 	if more > 0 {

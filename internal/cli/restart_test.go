@@ -34,10 +34,3 @@ func TestTheStatusOfAThousandProcessesFitsAScreen(t *testing.T) {
 	require.NoError(t, printStatus(&all, s, nil, true))
 	require.Equal(t, 1000, strings.Count(all.String(), "4 of 4"))
 }
-
-func TestTheStatusSaysWhyAProcessIsBuildingAReplica(t *testing.T) {
-	s := &api.Status{Machines: []api.Machine{{Name: "a", Up: true, Shards: 5, Serving: 4, TradesWith: "b"}}}
-	var brief strings.Builder
-	require.NoError(t, printStatus(&brief, s, nil, false))
-	require.Regexp(t, `up, trading shards with b +4 of 5`, brief.String())
-}

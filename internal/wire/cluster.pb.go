@@ -4590,8 +4590,6 @@ type NodeReport struct {
 	// The work that it has charged to searches lately, and the time that this took.
 	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
-	// How long its machine has lately taken for the work of package slowness, or zero.
-	WorkNs uint32 `protobuf:"varint,14,opt,name=work_ns,json=workNs,proto3" json:"work_ns,omitempty"`
 	// As in Release.
 	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	Started       int64  `protobuf:"varint,75,opt,name=started,proto3" json:"started,omitempty"`
@@ -4730,13 +4728,6 @@ func (x *NodeReport) GetChargedUs() uint64 {
 func (x *NodeReport) GetBusyUs() uint64 {
 	if x != nil {
 		return x.BusyUs
-	}
-	return 0
-}
-
-func (x *NodeReport) GetWorkNs() uint32 {
-	if x != nil {
-		return x.WorkNs
 	}
 	return 0
 }
@@ -5928,10 +5919,6 @@ type NodeStatus struct {
 	// As in its last NodeReport.
 	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
-	// Its NodeReport.work_ns as a multiple of the median machine's, or zero.
-	Slowness float32 `protobuf:"fixed32,14,opt,name=slowness,proto3" json:"slowness,omitempty"`
-	// The process with which it is trading its shards, if any.
-	TradesWith string `protobuf:"bytes,15,opt,name=trades_with,json=tradesWith,proto3" json:"trades_with,omitempty"`
 	// As in its report, or zero.
 	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	Started       int64  `protobuf:"varint,75,opt,name=started,proto3" json:"started,omitempty"`
@@ -6037,20 +6024,6 @@ func (x *NodeStatus) GetBusyUs() uint64 {
 		return x.BusyUs
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetSlowness() float32 {
-	if x != nil {
-		return x.Slowness
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetTradesWith() string {
-	if x != nil {
-		return x.TradesWith
-	}
-	return ""
 }
 
 func (x *NodeStatus) GetFormat() uint32 {
@@ -6527,7 +6500,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xad\x06\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\x94\x06\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -6549,7 +6522,6 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
-	"\awork_ns\x18\x0e \x01(\rR\x06workNs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\astarted\x18K \x01(\x03R\astarted\x1a@\n" +
 	"\x12BuildingBytesEntry\x12\x10\n" +
@@ -6686,7 +6658,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
 	"\x05leads\x18\x04 \x01(\bR\x05leads\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\xbd\x03\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\x80\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -6701,10 +6673,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
-	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x1a\n" +
-	"\bslowness\x18\x0e \x01(\x02R\bslowness\x12\x1f\n" +
-	"\vtrades_with\x18\x0f \x01(\tR\n" +
-	"tradesWith\x12\x17\n" +
+	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\astarted\x18K \x01(\x03R\astarted\"S\n" +
 	"\fRecoveryNews\x12\x18\n" +

@@ -4561,11 +4561,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.WorkNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkNs))
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.BusyUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
 		i--
@@ -5823,19 +5818,6 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
-	}
-	if len(m.TradesWith) > 0 {
-		i -= len(m.TradesWith)
-		copy(dAtA[i:], m.TradesWith)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TradesWith)))
-		i--
-		dAtA[i] = 0x7a
-	}
-	if m.Slowness != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Slowness))))
-		i--
-		dAtA[i] = 0x75
 	}
 	if m.BusyUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
@@ -7584,9 +7566,6 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.BusyUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
 	}
-	if m.WorkNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkNs))
-	}
 	if len(m.Unrestorable) > 0 {
 		l = 0
 		for _, e := range m.Unrestorable {
@@ -8125,13 +8104,6 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.BusyUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
-	}
-	if m.Slowness != 0 {
-		n += 5
-	}
-	l = len(m.TradesWith)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Version)
 	if l > 0 {
@@ -19131,25 +19103,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WorkNs", wireType)
-			}
-			m.WorkNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WorkNs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType == 0 {
 				var v uint32
@@ -23019,49 +22972,6 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Slowness", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Slowness = float32(math.Float32frombits(v))
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TradesWith", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TradesWith = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

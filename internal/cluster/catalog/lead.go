@@ -173,7 +173,6 @@ func (r *replica) write() (nodes int, wrote written) {
 		limit = commandLimit(r.lastDecision+r.appender.lastAppend, pace(nodes))
 		decided, urgent := r.leader.Decide(now, v)
 		r.lastDecision = time.Since(now)
-		logTrade(r.leader.TakeTrade())
 		closed := r.guard.AwaitsArchive()
 		if !urgent && (closed || r.queue.empty()) && now.Sub(r.lastEntry) < heartbeat-tick {
 			return nil

@@ -97,7 +97,6 @@ func (s *Server) status(c *call) error {
 			Up: !n.Node.GetDown(), Draining: n.Node.GetDraining(), Shards: int(n.Shards), Serving: int(n.Serving),
 			Unreachable: n.Unreached && !n.Node.GetDown(), Zone: n.Node.GetZone(), Weight: toThousandths(n.Node.Capacity()),
 			WaitsForRoom: roomWaitsOf(n), SetAsideBytes: int64(n.SetAsideBytes),
-			Slowness: toThousandths(float64(n.Slowness)), TradesWith: n.TradesWith,
 		})
 	}
 	return c.answer(status)

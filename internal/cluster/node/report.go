@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/release"
-	"github.com/spur-search/spur/internal/base/slowness"
 	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/rpc"
@@ -82,7 +81,6 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		changed := n.progress.Next()
 		report := n.emptyReport()
 		report.ChargedUs, report.BusyUs = n.speed.read()
-		report.WorkNs = uint32(n.speed.machine.Read(slowness.OfThisMachine))
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
 			if h.shortage.hasLasted(lastingShortage) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/sched"
-	"github.com/spur-search/spur/internal/base/slowness"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -16,9 +15,6 @@ const speedMemory = 5 * time.Minute
 // speedometer compares the work that searches were charged, which is the same on any machine, with the time that they took here.
 // Every shard is a fair sample of all, so the ratio compares machines. `spur weigh` reads it.
 type speedometer struct {
-	// machine is for the leader, which acts unasked. So it goes by no work that a caller has chosen.
-	machine slowness.Gauge
-
 	mu            sync.Mutex
 	charged, busy time.Duration
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/spur-search/spur/internal/base/slowness"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/rpc"
@@ -34,7 +33,6 @@ type follower struct {
 	// feeders is in order of preference, and failed says when each last failed.
 	feeders []string
 	failed  map[string]time.Time
-	gauge   slowness.Gauge
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -108,9 +106,6 @@ func (f *follower) report(ctx context.Context, send func(*wire.NodeReport) error
 		ticked := f.applied.moved.Next()
 		assignment, epoch := f.assignment.Load(), f.applied.epoch.Load()
 		report := &wire.NodeReport{Node: f.self, History: assignment.GetCluster().History()}
-		if f.machine != nil {
-			report.WorkNs = uint32(f.gauge.Read(f.machine.sample))
-		}
 		for _, shard := range assignment.GetShards() {
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard, Received: epoch, Applied: epoch})
 		}

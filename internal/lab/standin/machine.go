@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/spur-search/spur/internal/base/slowness"
 )
 
 // meanHostStall is the mean time for which a virtual machine stands still while other tenants have its cores.
@@ -57,25 +55,13 @@ type Machine struct {
 	packetsFreeAt time.Time
 	// stalls has at least the next one, in order.
 	stalls []stall
-	// busy and stolen add up its cores' time since it started, as a kernel would.
-	started      time.Time
-	busy, stolen time.Duration
 }
 
 type stall struct{ begins, ends time.Time }
 
 // NewMachine returns an idle machine.
 func NewMachine(h Hardware) *Machine {
-	now := time.Now()
-	return &Machine{hardware: h, random: rand.New(rand.NewPCG(h.Seed, 0)), freeAt: make([]time.Time, h.Cores), stalls: []stall{{ends: now}}, started: now}
-}
-
-// sample is what a shard process would measure on it.
-func (m *Machine) sample() slowness.Sample {
-	const work = 50 * time.Microsecond
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return slowness.Sample{Work: m.slowed(work), Busy: m.busy, Stolen: m.stolen, All: time.Since(m.started) * time.Duration(m.hardware.Cores)}
+	return &Machine{hardware: h, random: rand.New(rand.NewPCG(h.Seed, 0)), freeAt: make([]time.Time, h.Cores), stalls: []stall{{ends: time.Now()}}}
 }
 
 // Book gives work to the core that is free first. It returns when the work will be done, and how long it waits for other work.
@@ -85,9 +71,7 @@ func (m *Machine) Book(work time.Duration) (done time.Time, queued time.Duration
 	core := slices.Index(m.freeAt, slices.MinFunc(m.freeAt, time.Time.Compare))
 	now := time.Now()
 	turn := later(now, m.freeAt[core])
-	begins := m.runsAt(turn, now)
-	m.freeAt[core] = begins.Add(m.slowed(work))
-	m.busy, m.stolen = m.busy+m.slowed(work), m.stolen+begins.Sub(turn)
+	m.freeAt[core] = m.runsAt(turn, now).Add(m.slowed(work))
 	return m.freeAt[core], turn.Sub(now)
 }
 

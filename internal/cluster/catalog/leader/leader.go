@@ -66,10 +66,6 @@ type Leader struct {
 	withoutRoom uint32
 	// splitObstacle is what kept the last plan from the next step of a split.
 	splitObstacle wire.SplitObstacle
-	// begunTrade is nil once it has been taken.
-	begunTrade *Trade
-	// tradesPaidUntil is when the budget of trades will be full again.
-	tradesPaidUntil time.Time
 }
 
 // mark records how far the log had come by some time, on this process's

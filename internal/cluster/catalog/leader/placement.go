@@ -28,7 +28,6 @@ func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
 //  4. Once no shard waits: stand-ins go home. A replica that was rebuilt remembers whose it was, so when lost
 //     machines return, in any order, the layout becomes what it was.
 //  5. Moves that even the load, and then moves that join runs (runs.go).
-//  6. Trades, which part twins that are all on slow machines (trades.go).
 //
 // Only a settled shard moves, and a move names the replica that is leaving, which counts as gone from then on.
 // So moves are independent of each other, and one shard that is stuck holds back no other.
@@ -108,7 +107,6 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 		}
 		return p.changes, nil, nil
 	}
-	p.rateMachines()
 	p.repair()
 	splits = p.split(v)
 	p.holdSplitting()
@@ -120,9 +118,7 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 	}
 	if !outage {
 		p.sendHome()
-		trades := p.reserveTrades()
 		p.balance()
-		p.trade(trades)
 	}
 	for _, logged := range s.roster.layout.Nodes {
 		if n := s.roster.nodes[logged.Name]; s.lost(n) && len(n.held) == 0 {

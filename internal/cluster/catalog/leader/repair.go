@@ -159,19 +159,15 @@ func (p *planner) sendHome() {
 		for _, standIn := range set.standIns {
 			from, home := p.survey.roster.nodes[standIn.Node], p.survey.roster.nodes[standIn.Home]
 			switch {
-			case isTraded(standIn) || from == set.leaving || home == nil || home.logged == nil || !p.mayTake(home, shard, from):
+			case from == set.leaving || home == nil || home.logged == nil || !p.mayTake(home, shard, from):
 			case set.settled && !home.isBusy():
 				p.move(shard, from, home)
 			default:
-				p.reserve(shard, from, home)
+				// Balancing must not fill the place that this replica is about to take.
+				home.load += p.sizeOf(shard)
+				from.load -= p.sizeOf(shard)
+				set.settled = false
 			}
 		}
 	}
-}
-
-// reserve keeps balancing from filling the place that a replica is about to take.
-func (p *planner) reserve(shard uint32, from, to *node) {
-	to.load += p.sizeOf(shard)
-	from.load -= p.sizeOf(shard)
-	p.sets.At(shard).settled = false
 }

@@ -47,7 +47,6 @@ type node struct {
 	readiness readiness
 	homecoming
 	hindrance
-	speed
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
 	// These five are as in its report.
@@ -109,7 +108,6 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n.loopbackDevice, n.setAsideBytes = report.LoopbackDevice, report.SetAsideBytes
 	n.building, n.withoutRoom, n.roomWaits = report.BuildingBytes, report.WithoutRoom, report.RoomWaits
 	n.chargedUs, n.busyUs = report.ChargedUs, report.BusyUs
-	n.workNs = report.WorkNs
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.noteHindrance(now, report, l.config.RebuildAfter)
 	n.troubled = slices.Clip(report.Unrestorable)
@@ -261,14 +259,6 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		byNode[n.Name].Unreached, byNode[n.Name].Started = heard.unreached, heard.started
 		if !n.Down {
 			byNode[n.Name].RoomWaits, byNode[n.Name].SetAsideBytes = heard.roomWaits, heard.setAsideBytes
-			byNode[n.Name].Slowness = float32(heard.slowness)
-		}
-	}
-	for _, placement := range v.Placement.Map().Placements {
-		for _, standIn := range placement.StandIns {
-			if isTraded(standIn) && byNode[standIn.Node] != nil && byNode[standIn.Home] != nil {
-				byNode[standIn.Node].TradesWith, byNode[standIn.Home].TradesWith = standIn.Home, standIn.Node
-			}
 		}
 	}
 	for shard, nodes := range l.roster.placed.All() {
