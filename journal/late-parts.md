@@ -53,6 +53,8 @@ Now the gateway first looks at the owner, and the rule for twinless machines is 
 
 A race against a stalled owner begins up to 10 ms later than it did. A pair that ignores pings for 200 ms is given up by its owner and asked again, where a race would have asked sooner. In a test, that search takes 563 ms for a pair whose way takes 300.
 
+The first version never raced an owner that answered pings and reached no shard, once its part was old. An integration test that we hadn't run showed that, and it was mended.
+
 ## Each option alone
 
 Five settings took turns by the second, over six runs of 12 s, for 6,000 to 7,000 searches each. Two of the runs had a noisy host, and their worst seconds decide the p99.
@@ -77,6 +79,21 @@ With `--fault gateways-stutter`, the p99 was 414 and 311 ms before, and 319 and 
 | No owner is bypassed or stands aside, on a noisier host | 85; 252 |
 | The stand-ins never collect | Spoilt: the host kept the cores waiting for 70 s |
 
+## The next gain: fewer connections
+
+Two fifths of a gateway's goroutines belong to gRPC connections that only check whether a shard process can be reached. Each has six, and a collection scans all of their stacks.
+We had `reaches` in the feeder call through `Pool.Caller`, which is the searches' own link, and try again every 25 ms. These are three runs of 368e3f59 and of that change, in turn, with `GODEBUG=gctrace=1`.
+
+| | 368e3f59 | On the searches' links |
+|---|---|---|
+| A gateway's last collection: CPU for marking, ms | 224, 214, 152 | **141, 121, 103** |
+| Its live heap, MB | 297, 285, 277 | 233, 234, 227 |
+| A program of stand-ins: live heap, MB | 119, 109, 111 | 98, 97, 94 |
+| With writes: p50; p99, ms | 477; endless, 127; 365, **62; 163** | 280; 889, 183; 492, **47; 142** |
+| The host kept the cores waiting for, s | 214, 122, 0.7 | 154, 93, 0.4 |
+
+Only the last pair's waits mean anything. **The change isn't in the code yet,** since it hasn't been through the tests of faults. A failed check would then also mark the searches' link as cut off.
+
 ## Considered, and not built
 
 | Option | Why not |
@@ -95,5 +112,5 @@ With `--fault gateways-stutter`, the p99 was 414 and 311 ms before, and 319 and 
 ## What stands in the way
 
 1. **The stand-ins' collections,** as above.
-2. **The gateways' own.** One marks for 200 ms about every five seconds. The 38% of searches near one took 93 ms at the median, and the others 73, in one run.
+2. **The gateways' own.** One marks for 160 to 200 ms about every five seconds. The 38% of searches near one took 93 ms at the median, and the others 73, in one run.
 3. **Equal gateways stand aside.** About four searches in ten met an owner that stood aside or was bypassed. We suspect that one collection makes a gateway seem noisy for the second after it.
