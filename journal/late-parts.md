@@ -1,7 +1,7 @@
 # Late parts, and what the gateway can still gain
 
-**A gateway now races a late part only if its owner may be the cause. That removes two thirds of the races, and leaves the stand-ins' p99 as it was.**
-That p99 is one collection of garbage in a program of stand-ins, and the goal of half of b65a846a's is missed. This goes on from [the slowest part](the-slowest-part.md).
+**A gateway now races a late part only if its owner may be the cause. That removes two thirds of the races, and by itself leaves the stand-ins' p99 as it was.**
+Most of that p99 is one collection of garbage in a program of stand-ins, and the goal of half of b65a846a's is missed. This goes on from [the slowest part](the-slowest-part.md).
 
 ## Which searches are the slowest
 
@@ -24,7 +24,7 @@ We traced every search and part of `spur-lab width stand-ins --duration 8s --rep
 | A sample first | 2%, 15%, 22% | 6, 26, 34 | 0, -7%, -6% |
 | A fetch of lines | 5% | 4, 4, 8 | 0, -1%, 0 |
 
-So all serial steps together are at most a sixth of the p99. The rest is one round. On 99 real machines it was the same: the round for hits had a p99 of 152 ms, and the search 181.
+So all serial steps together are about a sixth of the p99 at most. The rest is one round. On 99 real machines it was the same: the round for hits had a p99 of 152 ms, and the search 181.
 Samples beyond 2% are [the round for a cut-off](cheaper-calls.md#a-cut-off-while-the-cores-are-full), which saves a stand-in no work.
 
 ## Why that round is slow
@@ -37,7 +37,7 @@ Of 40,000 parts whose calls took over 60 ms, the last call took 69 ms at the med
 | Had a twin elsewhere, whose budget of hedges was spent | 36% |
 | Any other | 12% |
 
-Each of the eight programs collects garbage about once a second, and marks for 56 to 68 ms. Every search needs all eight, so over a third of the searches meet a collection that no replica can avoid.
+Each of the eight programs collects garbage about once a second, and marks for 56 to 68 ms. Every search needs all eight, so by count over a third of the searches meet a collection that no replica can avoid.
 With the batch's wait and the beginning, that alone is about 85 ms, before the program has worked off its line. Half of the start's p99 would be 80 on the calmest host.
 
 ## Races
@@ -79,9 +79,23 @@ With `--fault gateways-stutter`, the p99 was 414 and 311 ms before, and 319 and 
 | No owner is bypassed or stands aside, on a noisier host | 85; 252 |
 | The stand-ins never collect | Spoilt: the host kept the cores waiting for 70 s |
 
+## Beside b65a846a
+
+Both builds ran in turn under b65a846a's `spur-lab`. 34c32895 has the same days' changes to catalogs, placement and admission too. Cells are the p50 and p99 in ms, and then the seconds for which the host kept the cores waiting.
+
+| | b65a846a | 34c32895 |
+|---|---|---|
+| Stand-ins, with writes | 85; 235 (3), 63; 189 (1), 69; 188 (2) | 56; 150 (0), 56; 155 (1), 62; 194 (2) |
+| Stand-ins, searches alone | 46; 240, 34; 100, 36; 99 | 35; 102, 36; 123, 37; 142 |
+| 48 real shards, with writes | 82; 600 (257), 14; 163 (74), **8.1; 28** (12) | 27; 406 (143), **7.6; 26** (10), 64; 414 (117) |
+| 48 real shards, searches alone | 16; 69, 4.7; 15, 4.4; 12 | 4.5; 13, 4.4; 13, 5.0; 13 |
+
+The stand-ins' median p99 with writes is 0.82 of the start's, and the ranges overlap. With searches alone it was longer in two pairs of three, and we didn't find why.
+The 48 shards had `--repos 1000 --duration 8s --processes 4`. Only one run of each build had a calm host, and those two are alike.
+
 ## The next gain: fewer connections
 
-Two fifths of a gateway's goroutines belong to gRPC connections that only check whether a shard process can be reached. Each has six, and a collection scans all of their stacks.
+With 250 stand-ins, two fifths of a gateway's goroutines belong to gRPC connections that only check whether a shard process can be reached. Each has six, and a collection scans all of their stacks.
 We had `reaches` in the feeder call through `Pool.Caller`, which is the searches' own link, and try again every 25 ms. These are three runs of 368e3f59 and of that change, in turn, with `GODEBUG=gctrace=1`.
 
 | | 368e3f59 | On the searches' links |
