@@ -1,6 +1,7 @@
 package width
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -173,10 +174,12 @@ func (s *site) playPeak(ctx context.Context, player *load.Player) error {
 	}
 	var watching sync.WaitGroup
 	var unwatched error
-	watching.Go(func() { unwatched = stages.Report(ctx, c.Progress, metrics, c.Traffic.Duration, false) })
+	var table bytes.Buffer // Both end at once, and it would mingle with the phase's row.
+	watching.Go(func() { unwatched = stages.Report(ctx, &table, metrics, c.Traffic.Duration, false) })
 	_, err := c.play(ctx, player, c.Traffic, c.processes, phase{"peak", c.Traffic.Duration})
 	watching.Wait()
-	return errors.Join(err, unwatched)
+	_, unwritten := table.WriteTo(c.Progress)
+	return errors.Join(err, unwatched, unwritten)
 }
 
 func (s *site) playRamp(ctx context.Context, player *load.Player) error {
