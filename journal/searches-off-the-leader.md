@@ -54,6 +54,18 @@ The third column was kept. The delay's own goroutines are in the catalogs' cores
 **The misses** are searches that reach a follower in the millisecond or two after another catalog has told the witnesses of an entry, and before it has that entry itself. Telling later closes that window.
 But every write and confirmation then waits longer, and the searches' waits showed no gain, so it was left out. It may pay on full shards, where a round costs most.
 
+## On real machines
+
+These are the first 187 s of one run of the peak at the full width, with the checker, from the processes' metrics. They end before its zone was cut off.
+
+Of all calls that began a search, 91% were provisional, and 3.3% of those wasted a round. Beginning took 4.1 ms at the median and 30 at p99, where [the third run](a-thousand-machines.md#the-third-run) had 10 and 80. Names took 1.8 and 19.
+The witnesses served 1,820 calls a second. **Those were other machines, so this proves no gain.** A minute of the older build in the same visit, with no checker, had 3.1 and 36.
+
+The leader used 0.98 cores, and the followers 1.75 and 1.23, so the catalogs are still the busiest role. Two things fill the followers.
+
+- Finding the repositories of globs and other groups took 31% and 11% of their profiles. We take those for the checker's queries and the hints. A search that begins while an entry is applied has its groups found twice.
+- One follower served twice the other's calls. Gateways choose the quickest, and only hedges spread them.
+
 ## An import
 
 | Change | Gain, alone |
@@ -61,7 +73,7 @@ But every write and confirmation then waits longer, and the searches' waits show
 | A push's first read was hedged after 60 ms with no budget, and in an import each entry takes about that long. So all three catalogs answered it. It now has a budget, for its first 500 ms | With catalogs that take 180 ms, 1,000 reads make at most 1,120 calls, on a virtual clock. Without the budget each would make three |
 | Deciding what to publish took 23% of the real leader's CPU, and no entry is appended meanwhile. Among over 1,000 pending, a push that shards are still at work on now rests for a sixteenth of its wait so far, and at most 400 ms | With 10,000 pending, 1.0 to 1.9 ms became 0.4 to 0.7 (`BenchmarkBacklog`, three alternate runs on busy cores) |
 
-Neither has been measured in a real import.
+Neither has been measured alone in a real import. In that run's, of 227 s, the leader never changed.
 
 ## What stands in the way
 
