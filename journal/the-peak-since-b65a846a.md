@@ -39,7 +39,7 @@ One of them lost 30 to 70% of its core to other tenants, and others were merging
 [The last deep run](the-deep-cluster.md#the-third-run) projected a p99 of 409 ms over 2,000 full shards, and 3.2 core-seconds a search. What are those now, beside 8b12b132 on the same replicas and the same searches?
 One machine's page cache hides the disk, and it has no room for twelve pairs of full replicas. The cluster and the load are that run's.
 
-It took 151 core-hours. 8b12b132 imported 102 GB in 636 s, with a limit of 315 by the shards' CPU. Two or three of the 24 replicas were behind their twins throughout.
+It took 151 core-hours. 8b12b132 imported 102 GB in 636 s, with a limit of 315 by the shards' CPU. In each of four readings during it, two or three of the 24 replicas were behind their twins.
 The aging was refused after 10 of its 17 GB, for lack of room on disks of 24 GB that were half free, so a shard had 9.4 GB. From then on most replicas warned, thousands of times, that they had no room for their log of slices.
 
 | In this order; p50; p99 in ms | 8b12b132 | 7f22f65e | 8b12b132 again |
@@ -54,7 +54,7 @@ The aging was refused after 10 of its 17 GB, for lack of room on disks of 24 GB 
 | A call's CPU then; its reads | 2.2; 6.5 | 2.2; 6.6 | |
 
 **The 85 ms doesn't show the goal.** We gave each build the same searches, and dropped the kernel's cache in between. But the later two runs made a fifth of the first one's reads, evidently since a restarted replica reads back the pages that it had cached.
-So only the last two columns compare: a third off the projected p99, and no CPU saved. With new searches through gateways there was no gain at all. The checker didn't run, and the load found no wrong answer.
+So only the last two columns compare: a third off the projected p99, though other tenants took more in the last, and no CPU saved. With new searches through gateways there was no gain at all. The checker didn't run, and the load found no wrong answer.
 
 ## The third visit: the full width
 
