@@ -127,6 +127,23 @@ func TestSearchesMoveToAFollowerWhichAsksTheLogEachTime(t *testing.T) {
 	})
 }
 
+func TestLosingTheLeaderCostsSearchesAtMostOneHedge(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		leads, _ := c.roles()
+		c.useFirst(leads)
+		leads.pause(true)
+		var waited time.Duration
+		for range 100 {
+			began := time.Now()
+			c.begin(admin, 0)
+			waited += time.Since(began)
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.LessOrEqual(t, waited, catalogclient.SearchHedge)
+		c.set(&wire.SetRepo{Name: "o/r"}) // Another has taken the lead meanwhile.
+	})
+}
+
 func TestLosingACatalogCostsSearchesOneHedge(t *testing.T) {
 	for _, replicas := range []int{2, 3} {
 		run(t, replicas, func(t *testing.T, c *cluster) {
