@@ -59,3 +59,5 @@ Each was settled for what withholds.
 
 `TestRandomGitLosesNothingLeaksNothingAndHidesNothing` plays random histories of commits, fetches, checkouts, force-pushes, forks and grants. Its oracle keeps, apart from the product, which commits each clone has had checked out and which the origin has had, and fails if a reader can get any other.
 It missed the leaks of pushes by name, since it let every named commit stay. It now lets one stay only if the origin lacked it, and plays CI's checkouts, trust, and an older client's flags. `TestRandomOriginsThatClosePublishNothingPrivate` does the same for public clones.
+
+Of 396 new seeds, four failed, each for a fault of the product's that is now fixed: [a hook](bugs/a-hook-brought-back-a-purged-ref.md) and [a push by name](bugs/a-named-push-published-a-fetched-ref.md) gave readers a ref, a named ref that its origin had was withheld, and a withheld one wasn't listed. The seeds from 1396 to 1499 are still to be run, at about 17 s of CPU each.
