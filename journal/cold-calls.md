@@ -73,6 +73,21 @@ So the gain is small, and the last row has none. We landed the yield first, for 
 A merge of 30 MB took one buffer of over 30 MB for the directory's notes, and 10 MB for the directory. The notes are now varints in pieces of 64 KB, and the directory is written as it is made. The files are the same.
 With a sieve's batch kept off the heap, a process made 7% less garbage in 90 s, at five times the peak's pushes. That is one run.
 
+## All together
+
+8b12b132 ran with and without these changes, in turn, on 32 otherwise idle cores. The phase with searches alone comes just after the import, so the old build's caches are cold in it.
+
+    spur-lab width real bin/spur --processes 36 --shards 162 --repos 3000 --searches 400 --pushes 40 --access-changes 2 --weak 0.05 --duration 8s
+
+| | Before | After |
+|---|---|---|
+| Searches alone: p50; p99, ms | 5.9; 36, 6.1; 19, 5.8; 17 | **5.1; 15, 4.9; 14, 5.1; 14** |
+| The shards' cores | 5.29, 5.13, 5.08 | **4.27, 4.21, 4.22** |
+| With writes: p50; p99 | 6.0; 18, 5.8; 16, 7.4; 26 | 6.1; 20, 5.4; 16, 6.1; 19 |
+| The shards' cores | 6.51, 6.41, 7.18 | 6.54, 6.17, 6.59 |
+
+So the later phase is no different. Overload wasn't measured well: one pair of runs on three shared cores gave a capacity of 1,137 searches a second before, and 917 with the yield that we then took out. The client shared those cores.
+
 ## What didn't pay
 
 | Idea | Result |
