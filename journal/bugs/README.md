@@ -10,6 +10,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A script's numbered pages mixed commits, or got 410 for an hour](numbered-pages-of-scripts.md)
 - [A failing part kept a removed person, or cost other organisations](failing-parts-cost-other-organisations.md)
 - [The rules on evidence had gaps](the-rules-on-evidence-had-gaps.md)
+- [An old record kept a URL from being mirrored](an-old-record-kept-a-url-from-its-mirror.md)
 - [A push by name published a branch that its clone had only fetched](a-named-push-published-a-fetched-ref.md)
 - [A hook brought back a purged ref that it didn't push](a-hook-brought-back-a-purged-ref.md)
 - [A burst of pushes took all the room](a-burst-took-all-the-room.md)

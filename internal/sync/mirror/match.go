@@ -158,7 +158,7 @@ func (m *matching) offer(repo api.Repo) {
 // match follows the last offer. runner is this machine's, and deleted has the server's deletions if a line of a list is new.
 func (m *matching) match(runner string, deleted []api.FormerName) {
 	for _, p := range m.listed {
-		if repo := m.byName[p.wantedName()]; repo != nil && (gitpush.MayBe(repo.Origin, p.place()) || p.remembers(repo)) {
+		if repo := m.byName[p.wantedName()]; repo != nil && (gitpush.MayBe(repo.Origin, p.place()) || p.remembers(repo) && !m.isWantedAtItsPlace(repo)) {
 			m.claim(p, repo)
 		}
 	}
@@ -188,6 +188,11 @@ func (m *matching) match(runner string, deleted []api.FormerName) {
 	for _, p := range m.unlisted {
 		p.from = m.homeOf(p)
 	}
+}
+
+// isWantedAtItsPlace reports a repository that the target at its origin has under its name. A record of an earlier place has no claim on that.
+func (m *matching) isWantedAtItsPlace(repo *api.Repo) bool {
+	return slices.ContainsFunc(m.targetsAt(repo.Origin), func(p *pair) bool { return p.wantedName() == strings.ToLower(repo.Name) })
 }
 
 func (m *matching) claim(p *pair, repo *api.Repo) {
