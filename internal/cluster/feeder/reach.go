@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -75,12 +75,8 @@ func (f *Feeder) keepVoting(ctx context.Context, process *wire.Node, decided fun
 func (f *Feeder) reaches(ctx context.Context, process string, within time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	for mux.Invoke(ctx, f.config.Pool.Caller(process), wire.Shards_Lookup_FullMethodName, &wire.LookupRequest{}, &wire.LookupResponse{}) != nil {
-		if !wait.Sleep(ctx, 25*time.Millisecond) {
-			return false
-		}
-	}
-	return true
+	_, err := wire.NewShardsClient(f.config.Pool.Conn(process)).Lookup(ctx, &wire.LookupRequest{}, grpc.WaitForReady(true))
+	return err == nil
 }
 
 // voteOn reports whether gateways reach a process. fromHere is this one's vote, which decides if there is no other.
