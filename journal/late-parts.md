@@ -96,7 +96,7 @@ The 48 shards had `--repos 1000 --duration 8s --processes 4`. Only one run of ea
 ## The next gain: fewer connections
 
 With 250 stand-ins, two fifths of a gateway's goroutines belong to gRPC connections that only check whether a shard process can be reached. Each has six, and a collection scans all of their stacks.
-We had `reaches` in the feeder call through `Pool.Caller`, which is the searches' own link, and try again every 25 ms. These are three runs of 368e3f59 and of that change, in turn, with `GODEBUG=gctrace=1`.
+We had `reaches` in the feeder call through `Pool.Caller`, which is the searches' own link, and try again every 25 ms. These are three runs of 368e3f59 and of that change, in turn, with `GODEBUG=gctrace=1`. 021e9458 has its code, and the next commit takes that back.
 
 | | 368e3f59 | On the searches' links |
 |---|---|---|
