@@ -163,7 +163,8 @@ func TestALostStoreIsWrittenAgainFromTheCaches(t *testing.T) {
 
 func TestUpGoesOnWithTheStoreThatWasAdopted(t *testing.T) {
 	t.Parallel()
-	c, adopted := harness.Up(t, small...), filepath.Join(t.TempDir(), "store")
+	adopted := filepath.Join(t.TempDir(), "store") // It is made first, so that it is removed once the cluster has stopped.
+	c := harness.Up(t, small...)
 	push(t, c.Admin, "o/a", "one")
 	require.NoError(t, c.Stop(syscall.SIGTERM))
 	lose(t, c.Dir, "objects")
