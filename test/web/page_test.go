@@ -350,7 +350,8 @@ func lagAndOldLink(b *tab, c *harness.Cluster) {
 	b.site = c.URL
 	b.open(link)
 	b.expectTexts(".file code", "moving one")
-	b.expectCount(".notice", 0)
+	// The list of files loads later, and then says that it can't be of that commit.
+	b.expect(`[...document.querySelectorAll(".notice")].filter(n => !n.textContent.includes("so its files can't be listed")).length`, "0")
 }
 
 func degrade(response *http.Response) error {
