@@ -66,11 +66,16 @@ func (j judge) checkEvent(e contract.Event, showable map[patchMatch]bool) {
 		j.broke(RuleWithheld, "it shows the patch of %s in %s, which was rewritten, turned off or unfinished", e.Path, e.Commit)
 		return
 	}
+	// Pulls may have given the commit several dates and places. The event must be wholly of one of those.
+	own := matchAt(e.Location, contract.Line{})
+	maps.DeleteFunc(unseen, func(match patchMatch, _ bool) bool {
+		return match.date != own.date || match.isMainline != own.isMainline
+	})
 	lines := len(unseen)
 	for _, line := range e.Lines {
 		delete(unseen, matchAt(e.Location, line))
 	}
-	if len(unseen) > 0 || len(e.Lines) != lines {
+	if len(unseen) > 0 || len(e.Lines) != lines || lines == 0 {
 		j.broke(RuleInCommit, "the patch of %s in %s has other lines than %+v", e.Path, e.Commit, e.Lines)
 	}
 }
