@@ -350,8 +350,8 @@ func lagAndOldLink(b *tab, c *harness.Cluster) {
 	b.site = c.URL
 	b.open(link)
 	b.expectTexts(".file code", "moving one")
-	// The list of files loads later, and then says that it can't be of that commit.
-	b.expect(`[...document.querySelectorAll(".notice")].filter(n => !n.textContent.includes("so its files can't be listed")).length`, "0")
+	b.expectSays(".notice", "This is an older commit")
+	b.expectCount(".notice", 1)
 }
 
 func degrade(response *http.Response) error {
